@@ -39,7 +39,8 @@ HolderSelector::HolderSelector(const Environment& environment, LaneGroup& lanes)
 
 void HolderSelector::select_holders(std::uint64_t byte_count, SelectionHandler handler) {
   lane_count_ = lanes_.prepare_lanes(lanes_.select_lane_count(byte_count));
-  if (holders_.empty() || (byte_count <= environment_.options.max_unpaced_size && lane_count_ == 1)) return handler({{}, lane_count_});
+  if (holders_.empty() || (byte_count <= environment_.options.max_unpaced_size && lane_count_ == 1))
+    return handler({{}, lane_count_});
   handler_ = std::move(handler);
   for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest{lane_count_});
 }

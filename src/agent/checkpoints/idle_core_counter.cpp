@@ -22,7 +22,8 @@ bool IdleCoreCounter::estimate_is_busy(Duration interval) {
 
 int IdleCoreCounter::count_cores() const {
   const int host_core_count = segments_.get_nodes().front().get_host_policy().waiting.usable_core_count;
-  return std::max(1, host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
+  return std::max(1,
+                  host_core_count * segments_.get_local_rank_count() / segments_.get_configuration().host_rank_count);
 }
 
 // A rank that has not reached MPI_Init is starting, and the job waits for that.

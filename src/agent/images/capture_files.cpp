@@ -53,7 +53,8 @@ bool allocate_pages(const FileDescriptor& file, std::uint64_t offset, std::size_
   if (allocate_huge_pages(file, static_cast<off_t>(offset), byte_count)) return true;
   const Bytes zeros(256 * kKiB);
   for (std::uint64_t position = offset; position < offset + byte_count; position += zeros.size()) {
-    if (::pwrite(file.get(), zeros.data(), zeros.size(), static_cast<off_t>(position)) != std::ssize(zeros)) return false;
+    if (::pwrite(file.get(), zeros.data(), zeros.size(), static_cast<off_t>(position)) != std::ssize(zeros))
+      return false;
   }
   return true;
 }
@@ -136,8 +137,8 @@ bool CaptureFiles::plan_allocation(const std::vector<CaptureSource>& sources) {
     missing_count +=
         subtract_or_zero(sizes[index], count_allocated_bytes(update_memory_file(index, sources[index].pid).file));
   }
-  if (missing_count == 0 ||
-      measure_spare_memory() < missing_count + (kSpareMemoryPerKeptByte + 1) * (count_all_allocated_bytes() + missing_count))
+  if (missing_count == 0 || measure_spare_memory() < missing_count + (kSpareMemoryPerKeptByte + 1) *
+                                                                         (count_all_allocated_bytes() + missing_count))
     return false;
   for (const auto& [index, size] : sizes) memory_files_[index].planned_byte_count = size;
   return true;
@@ -149,7 +150,8 @@ bool CaptureFiles::allocate_next_chunk() {
     const std::uint64_t offset = count_allocated_bytes(memory.file) / kHugePageSize * kHugePageSize;
     if (offset >= memory.planned_byte_count) continue;
     return !is_in_use_ && has_memory_headroom() &&
-           allocate_pages(memory.file, offset, std::min(kOptionalAllocationChunkSize, memory.planned_byte_count - offset));
+           allocate_pages(memory.file, offset,
+                          std::min(kOptionalAllocationChunkSize, memory.planned_byte_count - offset));
   }
   return false;
 }
@@ -180,7 +182,8 @@ std::uint64_t CaptureFiles::measure_spare_memory() const {
 // A rank keeps its file mapped, so closing it would free nothing.
 void CaptureFiles::free_pages(MemoryFile& memory) {
   memory.planned_byte_count = 0;
-  if (memory.is_known_to_rank) memory.freed_byte_count = std::max(memory.freed_byte_count, count_allocated_bytes(memory.file));
+  if (memory.is_known_to_rank)
+    memory.freed_byte_count = std::max(memory.freed_byte_count, count_allocated_bytes(memory.file));
   std::ignore = ::ftruncate(memory.file.get(), 0);
 }
 

@@ -4,7 +4,8 @@ namespace libra {
 
 std::shared_ptr<CaptureState> CaptureThread::start_attempt(double memory_share, bool is_move) {
   std::shared_ptr<CaptureFiles> files = std::exchange(staying_files_, nullptr);
-  return state_ = std::make_shared<CaptureState>(files && is_move ? files : std::make_shared<CaptureFiles>(memory_share));
+  return state_ =
+             std::make_shared<CaptureState>(files && is_move ? files : std::make_shared<CaptureFiles>(memory_share));
 }
 
 void CaptureThread::post_file_task(std::function<void(CaptureFiles&)> task, std::function<void()> handler) {

@@ -204,7 +204,7 @@ void ImageService::handle_decision(const std::optional<FreezeObjection>& objecti
     restoration_.reset();
     is_running_ = context_.processes.has_run_program = true;
     start_preallocation();
-  handlers_.on_released();
+    handlers_.on_released();
     const std::optional<Move>& move = context_.roster.move;
     return end_round(move ? convert_to_duration(move->image_delay_s) : schedule_.get_interval());
   }
