@@ -19,7 +19,9 @@ constexpr Duration kSampleInterval = std::chrono::milliseconds(17);
 // Reading the state of a rank takes a tenth of this.
 constexpr Duration kSampleIntervalPerRank = std::chrono::microseconds(100);
 constexpr int kRunsPerSample = 4;
-constexpr int kMinSampleCount = 5;
+constexpr std::size_t kMinSampleCount = 5;
+// Above what a shared core costs.
+constexpr double kMaxTimePerMedian = 2.5;
 // On virtual machines, the kernel and a tunnel take three times as much processor time for a transfer as the agent.
 constexpr double kTrafficCostFactor = 4;
 
@@ -43,6 +45,15 @@ double time_kernel_s() {
   for (int run = 0; run < kRunsPerSample; ++run) run_kernel();
   const Duration end_time = read_processor_clock(CLOCK_THREAD_CPUTIME_ID).value_or(Duration());
   return convert_to_seconds(end_time - start_time) / kRunsPerSample;
+}
+
+// A thread's clock sometimes includes a time slice that the hypervisor has withheld, which is many times the sample.
+double compute_clipped_mean(std::vector<double> times_s) {
+  std::ranges::sort(times_s);
+  const double max_time_s = kMaxTimePerMedian * times_s[times_s.size() / 2];
+  double sum_s = 0;
+  for (const double time_s : times_s) sum_s += std::min(time_s, max_time_s);
+  return sum_s / static_cast<double>(times_s.size());
 }
 
 struct CoreTicks {
@@ -153,17 +164,15 @@ SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::sto
   const CoreTicks start_ticks = read_core_ticks(cores);
   const double start_agent_time_s = read_agent_time_s();
   DemandSampler demand(options, max_runnable_count);
-  double kernel_s = 0;
-  int sample_count = 0;
+  std::vector<double> kernel_times_s;
   for (const TimePoint end_time = Clock::now() + options.duration; Clock::now() < end_time;) {
     if (stop.stop_requested()) return {};
-    bind_to_core(0, select_core(cores, 0, sample_count % core_count));
+    bind_to_core(0, select_core(cores, 0, static_cast<int>(kernel_times_s.size()) % core_count));
     std::this_thread::sleep_for(kSampleInterval + kSampleIntervalPerRank * options.rank_pids.size());
-    if (2 * demand.sample_ranks() < max_runnable_count) continue;
-    kernel_s += time_kernel_s();
-    ++sample_count;
+    if (2 * demand.sample_ranks() >= max_runnable_count) kernel_times_s.push_back(time_kernel_s());
   }
-  if (sample_count < kMinSampleCount || kernel_s <= 0) return {};
+  const double kernel_s = kernel_times_s.size() < kMinSampleCount ? 0 : compute_clipped_mean(std::move(kernel_times_s));
+  if (kernel_s <= 0) return {};
   const double agent_time_s = is_spare ? 0 : read_agent_time_s() - start_agent_time_s;
   const CoreTicks end_ticks = read_core_ticks(cores);
   const double busy_count = std::max(end_ticks.busy_count - start_ticks.busy_count, 1.0);
@@ -176,7 +185,7 @@ SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::sto
     for (const ProcessorUse& rank : uses) use.running_s += rank.running_s / core_count;
   }
   const double own_time_s = use.running_s + agent_time_s / core_count;
-  return {sample_count / kernel_s * busy_core_count / options.rank_count,
+  return {busy_core_count / kernel_s / options.rank_count,
           own_time_s < use.runnable_s ? own_time_s / use.runnable_s : 1, granted_share};
 }
 

@@ -8,6 +8,8 @@ namespace {
 constexpr double kRecentMemoryS = 30;
 constexpr double kUsualMemoryS = 300;
 constexpr double kUsualShare = 0.6;
+// After this time at a severely low speed, the better past of a host no longer counts.
+constexpr double kMinLastingSlowTimeS = 30;
 constexpr double kMaxSlowSpeed = 0.8;
 
 }  // namespace
@@ -17,7 +19,11 @@ void FadingMean::add(double value, double age_in_memories) {
   slowdown = std::lerp(slowdown, value, 1 / weight);
 }
 
-double HostEstimate::predict_speed() const { return 1 / std::lerp(recent.slowdown, usual.slowdown, kUsualShare); }
+double HostEstimate::predict_speed() const {
+  const bool has_changed = get_speed() <= kMaxSevereSpeed && compute_slow_time_s() >= kMinLastingSlowTimeS &&
+                           recent.slowdown > usual.slowdown;
+  return has_changed ? get_speed() : 1 / std::lerp(recent.slowdown, usual.slowdown, kUsualShare);
+}
 
 void HostSpeedTable::record_round(const std::map<HostId, HostSpeed>& speeds, const HostSpeed& reference,
                                   TimePoint now) {

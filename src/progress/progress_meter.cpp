@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kPeriodLength = std::chrono::seconds(2);
 constexpr std::size_t kRecentPeriodCount = 8;
-constexpr Duration kMinRecentWindow = std::chrono::seconds(8);
+constexpr Duration kMinRecentWindow = std::chrono::seconds(4);
 // Above the longest interval between two heartbeats of a rank.
 constexpr Duration kMaxHeartbeatAge = std::chrono::milliseconds(1500);
 // The deadlock detector queries a rank that polls at least this often.

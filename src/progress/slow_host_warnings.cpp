@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Among hundreds of virtual machines some are always between this speed and kMaxSevereSpeed. Those need more
-// evidence, and leave most of the budget to the slower ones.
+// evidence, and leave half of the budget to the slower ones.
 constexpr double kMaxSpeed = 0.7;
 constexpr double kMinSlowTimeS = 35;
 constexpr double kMinSevereSlowTimeS = 20;
@@ -25,7 +25,7 @@ WarningVerdict SlowHostWarnings::check_host(HostId host, const MeasuredNode& nod
                                             bool is_moving) {
   const bool is_severe = node.host.get_speed() <= kMaxSevereSpeed;
   const TimePoint now = node.host.time;
-  const int max_burst_count = is_severe ? kMaxBurstCount : kMaxBurstCount / 4;
+  const int max_burst_count = is_severe ? kMaxBurstCount : kMaxBurstCount / 2;
   if (node.host.get_speed() > kMaxSpeed || node.load.busy_percent < kMinBusyPercent ||
       node.load.busy_percent < kMinLoadShare * loads.busiest_nodes.front().busy_percent ||
       named_hosts_.contains(host) || budget_time_ > now + (max_burst_count - 1) * kSustainedInterval)
