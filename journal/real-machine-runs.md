@@ -87,7 +87,56 @@ That leaves no margin in a notice of 30 s.
 **Questions.** The main job has not run at full size with images. What do a step, a save and a loss cost there, with a spare and without, beside b15c303 on the same machines?
 Do the incast, the collectives and the crash of all ranks meet their targets on 256 machines and more, and does a job of 131,072 ranks survive a lost node? Each of these is a property of the size.
 
+**The forecast** (1fd83ebc), `forecast_probe 200 16 0` on 496 machines and one spare, is in [the table](where-the-time-goes-with-images.md). Before it, 12 steps without checkpoints took a mean of
+4.2 s under b15c303, 3.5 s under the new code and 6.2 s under b15c303 again, with one checksum. The median rank computed for 1.24 to 1.26 s in all three, so the differences are the slowest machine's.
+
+**Messages** (a4666d26), in seconds, as the range of four calls. Plain TCP ran on the same machines just before.
+
+| | 8 ranks per machine | 128 | Plain TCP |
+|---|---|---|---|
+| sum of 8 B | 0.035, later 0.047 | 0.112 | 0.025 |
+| incast of 64 KiB from each rank | 5.0 to 6.7 | | 1.9 to 2.0 |
+| gatherv of 256 MiB | 4.0 to 4.7 | 9.2 to 12.1 | 1.9 to 2.0 |
+| scatterv of 256 MiB | 2.6 to 3.7 | 8.6 to 12.5 | 1.4 to 1.9 |
+| alltoall of 4 B | 0.13 to 0.72 | 6.5 to 9.0 | |
+| all ranks crash, until they run again | | 10.8, and no host named | |
+
+**130,944 ranks** started in 25 s and stepped in 0.35 s, but no run finished: [a deadlock survey exhausted the agents' memory](bug-survey-of-reordered-communicator.md).
+
 ## 8. Three groups at once: 44 and 64 machines of one core, and 36 of eight
 
 **Questions.** Does a Fortran model with 128 ranks per host keep its files through losses, drains, a slow host and a resume, on hosts that share no file system?
 Do the choice of holders and their separate cursors hide a save, on as many machines as run 4 had? How long is a move's pause now, and what do the slow-host policy's inputs look like on real hosts?
+
+**The Fortran model** (720382df) had 4,096 ranks of 4 MB on 32 machines, 12 spares, history files on each machine's own disk, and default settings. It ended with the checksum of an undisturbed run, and all 192 files were equal.
+It took 792 s instead of 291 s, for 180 steps.
+
+| Event | Until the next step, s |
+|---|---|
+| the policy moved five nodes, and later four | 14 and 13 |
+| a machine is destroyed while it writes a history file | 31; 140 steps were repeated, since the second image was not yet due |
+| two machines are destroyed 15 s apart | 48 |
+| eight agents get SIGTERM | 14; **they exited after 52 s**, of which 38 went to their checkpoint files. The machines were destroyed only afterwards |
+| `libra stop`, and a resume on the remaining 33 machines | 23 to stop |
+
+A busy loop on one machine did not slow its steps, so the slow host was not shown.
+
+**Saves** (720382df). On 64 machines a program's own save delayed the steps by about 5.5 s, against 16 s in run 4, and was confirmed after 68 s. An attempt's first image cost about 12 s on 60 machines, half of it around the freeze.
+With a spare they stepped again 18.8 s after a loss.
+
+**Eight cores** (720382df). One executable now ran under both libraries, and its median rank computed equally fast: 0.57 to 0.59 s under MPICH, and 0.56 to 0.60 s under Libra.
+Two alternations of 15 steps gave 1.45 and 1.18 s under MPICH, 1.40 and 1.60 s with `--balance-cores off`, and 1.30 and 1.47 s by default.
+
+With 4 spares the policy moved three nodes once, which cut the step from 1.9 to 0.95 s. **That move paused the job for 27.8 s:** the host at 17% speed sent its 708 MB at 26 MB/s, while two at 62% needed 2.4 and 4.2 s.
+Everything but the transfer took 0.6 s. At 7d4d8fef a drain of one host returned after 14 s with a pause of 4.1 s, and one of eight during a save after 31 s with 9.0 s.
+Four more without a spare filled a survivor's disk of 8 GiB, which cost a restart.
+
+`solver` on 16 of them took 1.5 to 2.0 times the floor that was measured after each run. With 128 ranks per machine, the incast took 2.1 times and the gatherv 1.4 times what plain TCP needs from two hosts at a time.
+
+## 9. Thirty-six machines of eight cores
+
+**Question.** With the shorter pause and the new policy, how does the forecast compare with its limit and with MPICH over three alternating runs each, and without spares?
+
+## 10. Five hundred machines of one core
+
+**Questions.** Do the changes that run 7 caused hold at full size: the first image, the save's delay, the two recoveries, the gathers, and 131,072 ranks through a lost node? Run 7 showed that none of these can be inferred from 64 machines.
