@@ -164,6 +164,7 @@ class Agent : public MembershipHost {
       if (attempt_ && (roster.move || attempt_->get_ranks().is_holding_ranks()) && attempt_->have_ranks_ended() &&
           std::ranges::count(roster.nodes, membership_->get_own_member()) == 0)
         attempt_.reset();
+      report_departure(roster);
       moves_.handle_members(roster, spares);
       if (checkpoint_service_)
         checkpoint_service_->handle_members(roster, spares, membership_->get_own_member(), listener_);
@@ -250,6 +251,16 @@ class Agent : public MembershipHost {
                 },
             .get_own_member = [this] { return membership_->get_own_member(); },
             .on_dismissed = [this] { is_drained_ = true; }};
+  }
+
+  // In join mode the output of this host's ranks would otherwise end without a reason.
+  void report_departure(const Roster& next_roster) {
+    const auto is_node = [this](const Roster& roster) {
+      return std::ranges::count(roster.nodes, membership_->get_own_member()) > 0;
+    };
+    if (job_.is_join_mode && next_roster.move && is_node(moves_.get_roster()) && !is_node(next_roster))
+      send_to_launcher(
+          Diagnostic{next_roster.restart_text + "\nthe ranks of this host and their output continue on another one"});
   }
 
   // Most jobs cannot move at all, which needs no message.

@@ -120,6 +120,7 @@ def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
     for host in (0, 1, 3):
         assert job.jobs[host].process.wait(60) == 75
         assert "this host has been drained" in job.jobs[host].read_stderr()
+        assert "the ranks of this host and their output continue on another one" in job.jobs[host].read_stderr()
         job.erase_disk(host)
     job.kill_rank_on(2)
     job.wait_for_output("resuming from image 1")

@@ -169,7 +169,19 @@ void MoveLeader::start_round(bool is_handover) {
   if (const std::optional<FreezeObjection> objection = dependencies_.find_local_objection())
     return handle_objection(*objection);
   phase_ = is_handover ? Phase::kHandingOver : Phase::kPreparing;
-  dependencies_.start_round({*move_, is_handover});
+  dependencies_.start_round({*move_, is_handover, select_optional_senders()});
+}
+
+// A host that becomes a spare keeps its files within reach. The next attempt rebuilds them from the fragments, and
+// would wait for the repair too if no redundancy were left.
+std::set<std::uint64_t> MoveLeader::select_optional_senders() const {
+  const MoveRequest& request = batch_.front().request;
+  std::set<std::uint64_t> senders;
+  for (const HostMove& host : request.hosts) {
+    if (!request.is_drain && std::ssize(senders) + 1 < dependencies_.storage.tolerated_loss_count)
+      senders.insert(host.source.incarnation);
+  }
+  return senders;
 }
 
 void MoveLeader::commit_move() {

@@ -13,8 +13,10 @@ namespace libra {
 struct MoveStep {
   Move move;
   bool is_handover = false;
+  // The incarnations of the old hosts that need not send their checkpoint files if that would take long.
+  std::set<std::uint64_t> optional_senders;
 
-  LIBRA_FIELDS(move, is_handover)
+  LIBRA_FIELDS(move, is_handover, optional_senders)
 };
 
 class MoveLeader final : private MoveService::Leader {
@@ -53,6 +55,7 @@ class MoveLeader final : private MoveService::Leader {
   void plan_move();
   void exclude_incompatible_standbys(const MoveRequest& request);
   void start_round(bool is_handover);
+  std::set<std::uint64_t> select_optional_senders() const;
   void commit_move();
   void handle_objection(const FreezeObjection& objection);
   void shorten_save();

@@ -217,6 +217,7 @@ void MoveRounds::send_nodes(TransferPass pass, const MovedNodes& nodes) {
       if (route.first_ranks.contains(first_rank)) options.nodes[first_rank] = node.duplicate();
     }
     if (route.has_checkpoint_files) options.checkpoint_paths = storage_state_.checkpoint_paths;
+    options.are_checkpoint_files_optional = step_.optional_senders.contains(get_own_member().incarnation);
     route.sending.emplace(
         dependencies_.service.get_transfers(),
         MoveTransfers::Shipment{get_own_member(), route.receiver, context_.roster.job_id, context_.roster.epoch,
@@ -228,7 +229,10 @@ void MoveRounds::handle_transfer_end(Route& route, const std::string& error_text
   if (error_text.empty()) {
     const TransferProgress& progress = route.sending->get_progress();
     EventLog().record_event("transfer", format_text("{} {}", get_pass_name(pass_), progress.sent_byte_count.load()));
-    EventLog().record_event("compressed_transfer", std::to_string(progress.compressed_byte_count));
+    EventLog().record_event("transfer_cost", format_text("{} bytes {:.3f} s", progress.compressed_byte_count.load(),
+                                                         1e-9 * static_cast<double>(progress.processor_time_ns)));
+    if (progress.has_omitted_files) EventLog().record_event("omitted_files", get_pass_name(pass_));
+    route.has_checkpoint_files &= !progress.has_omitted_files;
     route.sending.reset();
     return finish_task();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/checkpoints/storage_events.h"
 #include "agent/output/journal_position.h"
 
 namespace libra {
@@ -10,6 +11,7 @@ struct MoveStorageState {
   std::uint32_t checkpoint_generation = 0;    // 0 without a checkpoint
   std::vector<std::string> checkpoint_paths;  // as in TransferSender::Options
   bool is_repairing = false;
+  int tolerated_loss_count = 0;
   // Both are below --checkpoint-dir.
   std::string attempt_path;
   std::string program_files_path;
@@ -17,6 +19,6 @@ struct MoveStorageState {
 
 // `version` is that of the last checkpoint, or 0.
 MoveStorageState describe_move_storage(int node_number, const JournalPosition& position, storage::Version version,
-                                       bool is_repairing);
+                                       const std::optional<RedundancyStatus>& redundancy);
 
 }  // namespace libra

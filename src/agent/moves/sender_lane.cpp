@@ -9,23 +9,55 @@ namespace {
 constexpr std::size_t kChunkSize = 64 * PageHistory::kPageSize;
 // The slowest lane delays the end of a transfer by the time for this much.
 constexpr std::uint64_t kWindowSize = 2 * kMiB;
+constexpr Duration kRateMeasurementTime = std::chrono::seconds(3);
+// About twice the time for which rebuilding a node's files prolongs the pause.
+constexpr double kMaxOptionalTransferTimeS = 10;
+
+std::int64_t read_thread_time_ns() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * std::nano::den + time.tv_nsec;
+}
 
 }  // namespace
 
-ChunkQueue::ChunkQueue(std::vector<TransferSource> sources) : sources_(std::move(sources)) {
+ChunkQueue::ChunkQueue(std::vector<TransferSource> sources, bool are_checkpoint_files_optional)
+    : sources_(std::move(sources)), are_checkpoint_files_optional_(are_checkpoint_files_optional) {
   for (int index = 0; index < std::ssize(sources_); ++index) {
-    if (sources_[index].description.byte_count > 0) next_chunks_.push_back({index});
+    const std::uint64_t byte_count = sources_[index].description.byte_count;
+    if (byte_count > 0 && is_optional(next_chunks_.emplace_back(FileRange{index})))
+      remaining_optional_byte_count_ += byte_count;
   }
+}
+
+bool ChunkQueue::is_optional(const FileRange& chunk) const {
+  return are_checkpoint_files_optional_ && sources_[chunk.file_index].description.kind == TransferFileKind::kCheckpoint;
+}
+
+void ChunkQueue::omit_files_if_slow() {
+  const Duration elapsed_time = Clock::now() - start_time_;
+  const double bytes_per_second = static_cast<double>(taken_optional_byte_count_) / convert_to_seconds(elapsed_time);
+  if (elapsed_time < kRateMeasurementTime ||
+      static_cast<double>(remaining_optional_byte_count_) <= bytes_per_second * kMaxOptionalTransferTimeS)
+    return;
+  std::erase_if(next_chunks_, std::bind_front(&ChunkQueue::is_optional, this));
+  remaining_optional_byte_count_ = 0;
+  has_omitted_files_ = true;
 }
 
 // The first few files take turns, because the kernel serializes the writes to one file.
 std::optional<FileRange> ChunkQueue::take_chunk() {
   const std::lock_guard lock(mutex_);
+  omit_files_if_slow();
   if (next_chunks_.empty()) return std::nullopt;
   FileRange chunk = next_chunks_.front();
   next_chunks_.pop_front();
   const std::uint64_t remaining_count = sources_[chunk.file_index].description.byte_count - chunk.offset;
   chunk.byte_count = std::min<std::uint64_t>(kChunkSize, remaining_count);
+  if (is_optional(chunk)) {
+    taken_optional_byte_count_ += chunk.byte_count;
+    remaining_optional_byte_count_ -= chunk.byte_count;
+  }
   if (remaining_count > kChunkSize) {
     next_chunks_.insert(
         next_chunks_.begin() + std::min<std::ptrdiff_t>(kMaxTransferLaneCount, std::ssize(next_chunks_)),
@@ -52,6 +84,7 @@ void SenderLane::handle_message(ByteView message) {
 void SenderLane::send_next_chunk() {
   if (unconfirmed_byte_count_ >= kWindowSize) return;
   const std::optional<FileRange> chunk = options_.chunks->take_chunk();
+  if (options_.chunks->has_omitted_files()) options_.progress->has_omitted_files = true;
   if (!chunk) return unconfirmed_byte_count_ == 0 ? std::exchange(options_.on_finished, nullptr)("", false) : void();
   const TransferSource& source = options_.chunks->get_sources()[chunk->file_index];
   const bool is_blank = source.description.kind == TransferFileKind::kProcess && options_.pass == TransferPass::kScan;
@@ -115,10 +148,12 @@ void SenderLane::send_piece(const TransferMessage& message, const FileRange& ran
 
 void SenderLane::run_step(const std::function<void()>& step) {
   if (!options_.on_finished) return;
+  const std::int64_t start_time_ns = read_thread_time_ns();
   if (const storage::Outcome failure = storage::capture_failure(step))
     return std::exchange(options_.on_finished, nullptr)(failure->text, false);
   ++options_.progress->event_count;
   link_.flush();
+  options_.progress->processor_time_ns += read_thread_time_ns() - start_time_ns;
 }
 
 }  // namespace libra

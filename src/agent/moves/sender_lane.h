@@ -17,6 +17,8 @@ struct TransferProgress {
   std::atomic<bool> has_reply = false;
   std::atomic<std::uint64_t> sent_byte_count = 0;  // before compression
   std::atomic<std::uint64_t> compressed_byte_count = 0;
+  std::atomic<std::int64_t> processor_time_ns = 0;  // of the lanes, with most of their writes to the sockets
+  std::atomic<bool> has_omitted_files = false;
 };
 
 struct TransferSource {
@@ -29,14 +31,24 @@ struct TransferSource {
 // Hands the chunks of a transfer to its lanes. Thread-safe.
 class ChunkQueue {
  public:
-  explicit ChunkQueue(std::vector<TransferSource> sources);
+  ChunkQueue(std::vector<TransferSource> sources, bool are_checkpoint_files_optional);
 
   const std::vector<TransferSource>& get_sources() const { return sources_; }
   std::optional<FileRange> take_chunk();
+  // Whether it has given up optional files, because they would take too long.
+  bool has_omitted_files() const { return has_omitted_files_; }
 
  private:
+  bool is_optional(const FileRange& chunk) const;
+  void omit_files_if_slow();
+
   const std::vector<TransferSource> sources_;
+  const bool are_checkpoint_files_optional_;
+  const TimePoint start_time_ = Clock::now();
+  std::atomic<bool> has_omitted_files_ = false;
   std::mutex mutex_;
+  std::uint64_t taken_optional_byte_count_ = 0;
+  std::uint64_t remaining_optional_byte_count_ = 0;
   std::deque<FileRange> next_chunks_;  // one for each incomplete source, without its size
 };
 

@@ -147,14 +147,14 @@ void TransferReceiver::end_transfer() {
   destinations_.reset();
 }
 
-// The files get their names in order. A record is durable before the files that it describes appear.
+// The complete files get their names in order. A record is durable before the files that it describes appear.
 void TransferReceiver::publish_checkpoint_files() {
   std::string unsynced_directory;
   const auto sync_directory = [&] {
     if (!unsynced_directory.empty()) disk_.sync_directory(std::exchange(unsynced_directory, {}));
   };
   for (const TransferDestination& destination : *destinations_) {
-    if (!destination.is_durable) continue;
+    if (!destination.is_durable || destination.received_byte_count < destination.description.byte_count) continue;
     const std::filesystem::path path = get_path(destination.description);
     if (path.parent_path() != unsynced_directory) {
       sync_directory();

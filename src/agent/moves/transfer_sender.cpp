@@ -115,7 +115,7 @@ void TransferSender::start_lanes() {
   const int thread_count = options_.threads->get_thread_count();
   SenderLane::Options lane{
       .pass = options_.pass,
-      .chunks = std::make_shared<ChunkQueue>(std::move(sources_)),
+      .chunks = std::make_shared<ChunkQueue>(std::move(sources_), options_.are_checkpoint_files_optional),
       .progress = options_.progress,
       .thread_lane_count = (open_lane_count_ + thread_count - 1) / thread_count,
       .on_finished = [this, &loop = loop_, lifetime = std::weak_ptr(lifetime_)](const std::string& text,

@@ -19,6 +19,7 @@ class TransferSender {
     std::string checkpoint_directory;
     // Below that: the files, or directories of files, that the receiver needs, in the order in which they appear there.
     std::vector<std::string> checkpoint_paths;
+    bool are_checkpoint_files_optional = false;
     // They must not be used again unless the transfer succeeds. Without them, a scan reads no page.
     std::shared_ptr<PageHistories> histories;
     std::shared_ptr<TransferProgress> progress;

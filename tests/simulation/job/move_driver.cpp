@@ -96,9 +96,16 @@ bool MoveDriver::copy_checkpoint_files(SimulatedNode& leader, const Move& move) 
   const Roster& roster = leader.get_record().roster;
   const Roster next = membership::apply_host_change(roster, move.change, leader.get_agent().options.placement);
   if (job_.disks.is_shared() || !leader.get_storage().get_checkpoint()) return true;
+  // As in MoveLeader::select_optional_senders.
+  const bool may_omit_files = move.drained_incarnations.empty() && random_.draw_chance(0.3);
+  int omission_count = may_omit_files ? leader.get_storage().get_tolerated_loss_count() - 1 : 0;
   return !storage::capture_failure([&] {
     for (const auto& [index, node] : leader.get_peers()) {
       if (std::ranges::count(next.nodes, roster.nodes[index]) > 0) continue;
+      if (omission_count-- > 0) {
+        ++coverage_["omitted files"];
+        continue;
+      }
       const Member& receiver = next.nodes[next.placement.get_node_index(roster.placement.get_first_rank(index))];
       storage::NodeStore& store = node->get_storage().get_store();
       for (const std::string& directory :
