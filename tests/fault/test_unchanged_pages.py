@@ -230,12 +230,15 @@ def test_space_for_three_states_suffices(image_job, runner, event):
 
 
 @needs_images
-def test_move_that_would_leave_a_large_host_file_behind_is_refused(image_job, runner, tmp_path):
+def test_move_on_one_disk_leaves_a_large_host_file_in_place(image_job, runner, tmp_path):
     history = tmp_path / "history"
     with history.open("wb") as file:
         file.truncate(260 * MEBIBYTE)
     options = ("--archive-dir", tmp_path / "archive", "--spare-nodes", 1)
     start_model(image_job, *options, features=["history"], nodes=2, interval_s=1000).wait_for_output("step 2\n")
+    inode = history.stat().st_ino
     result = start_drain(runner, image_job.find_job_id(), "node-0").wait()
-    assert result.exit_status == 1 and f"rank 0 has written {history}" in result.stderr
-    assert "restarting" not in image_job.finish().stderr
+    assert result.exit_status == 0, result.stderr
+    stderr = image_job.finish().stderr
+    assert "restarting" not in stderr and "warning" not in stderr
+    assert [path.stat().st_ino for path in tmp_path.glob("history*")] == [inode]
