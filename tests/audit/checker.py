@@ -19,7 +19,7 @@ WORKLOAD_PATH = get_program_path("audit_workload")
 REFERENCE_TIMEOUT_S = 3600
 
 
-def run_reference(attempts: list[Attempt]) -> Attempt:
+def run_reference(attempts: list[Attempt], *options: object) -> Attempt:
     """Runs the workload of `attempts` up to their final step, on one node."""
     rank = attempts[0].ranks[0]
     finishes = attempts[-1].list_records("finish")
@@ -28,12 +28,17 @@ def run_reference(attempts: list[Attempt]) -> Attempt:
     with tempfile.TemporaryDirectory() as directory:
         command = [get_tool_path("mpiexec"), "-n", rank.rank_count, WORKLOAD_PATH, "--log-directory", directory]
         command += ["--seed", rank.seed, "--field-bytes", rank.field_byte_count, "--steps", step_count]
-        command += ["--save-interval", 0, "--sleep-ms", 0]
+        command += ["--save-interval", 0, "--sleep-ms", 0, *options]
         if rank.rank_count > len(os.sched_getaffinity(0)):
             # Their cost is quadratic in the ranks of a node, and the state does not depend on them.
             command += ["--node-calls", 0]
         subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, check=True, timeout=REFERENCE_TIMEOUT_S)
         return LogDirectory(Path(directory)).read_attempts()[0]
+
+
+def read_histories(directory: Path) -> dict[Path, list[str]]:
+    paths = [path for path in directory.rglob(HISTORY_PATTERN) if ".libra-journal-" not in str(path)]
+    return {path: path.read_text(errors="replace").splitlines() for path in paths}
 
 
 def read_evidence(directory: Path, reference: Attempt | None = None) -> Evidence:
@@ -43,10 +48,8 @@ def read_evidence(directory: Path, reference: Attempt | None = None) -> Evidence
     fault_path = directory / FAULT_FILE_NAME
     faults = read_faults(fault_path) if fault_path.exists() else []
     outputs = {path: read_output(path) for path in directory.rglob(OUTPUT_PATTERN)}
-    paths = [path for path in directory.rglob(HISTORY_PATTERN) if ".libra-journal-" not in str(path)]
-    histories = {path: path.read_text(errors="replace").splitlines() for path in paths}
     stderr = "".join(path.read_text(errors="replace") for path in directory.rglob("stderr.txt"))
-    return Evidence(attempts, faults, outputs, histories, reference or run_reference(attempts), stderr)
+    return Evidence(attempts, faults, outputs, read_histories(directory), reference or run_reference(attempts), stderr)
 
 
 def check_evidence(evidence: Evidence) -> Report:

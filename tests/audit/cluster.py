@@ -54,7 +54,7 @@ class Cluster:
         self.logs = LogDirectory(directory / "logs")
         self.key_file = create_key_file(directory)
         self.network = NamespaceNetwork(runner, len(self.hosts))
-        self.disks = Disks(self.network, directory / "disks")
+        self.disks = Disks(self.network, directory / "disks", "2g" if layout.takes_images else "320m")
         self.jobs: dict[int, Job] = {}
         self.started_jobs: list[tuple[int, Job]] = []
 
@@ -202,6 +202,9 @@ class Cluster:
     def finish_job(self) -> None:
         for host, result in zip(self.hosts, self.stop_job(), strict=True):
             assert result.exit_status == 0, f"host{host} exited with {result.exit_status}: {result.stderr[-600:]!r}"
+
+    def read_stdout(self) -> str:
+        return "".join(job.read_stdout() for _, job in self.started_jobs)
 
     def read_stderr(self) -> str:
         return "".join(f"--- host{host}\n{job.read_stderr()}" for host, job in self.started_jobs)

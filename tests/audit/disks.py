@@ -10,7 +10,6 @@ from pathlib import Path
 from support.namespaces import NamespaceNetwork
 from support.paths import get_program_path
 
-DISK_SIZE = "320m"
 DAMAGE_KINDS = ("empty", "old", "corrupt")
 DISK_FAULTS = ("sync_error", "sync_stall", "write_error", "write_stall")
 
@@ -18,13 +17,13 @@ DISK_FAULTS = ("sync_error", "sync_stall", "write_error", "write_stall")
 class Disks:
     """`mount_path` is a path in the namespace. This process reaches the same files through /proc."""
 
-    def __init__(self, network: NamespaceNetwork, mount_path: Path) -> None:
+    def __init__(self, network: NamespaceNetwork, mount_path: Path, disk_size: str) -> None:
         self.mount_path = mount_path
         self.holder_pid = network.start_namespace(*network.create_prefix(network.bridge_pid), "unshare", "-m")
         mount_path.mkdir()
         script = f"mount -t tmpfs disks . && cd '{mount_path}' && mount -t tmpfs shm /dev/shm && mkdir history"
         for host in range(len(network.host_pids)):
-            script += f" && mkdir {host} && mount -t tmpfs -o size={DISK_SIZE} disk {host}"
+            script += f" && mkdir {host} && mount -t tmpfs -o size={disk_size} disk {host}"
         command = [*network.create_prefix(network.bridge_pid), self.get_nsenter_option(), "sh", "-c"]
         result = network.runner.run_command(*command, f"cd '{mount_path}' && {script}")
         assert result.exit_status == 0, result.stderr

@@ -7,9 +7,13 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from audit.check_images import check_image_evidence, read_image_evidence
 from audit.checker import check_evidence, read_evidence
 from audit.cluster import Cluster, send_signal
 from audit.faults import FAULT_FILE_NAME, write_faults
+from audit.image_cluster import ImageCluster
+from audit.image_records import NUMBERED_LOG_PATTERN
+from audit.image_scenarios import ImageInjector
 from audit.injector import Injector
 from audit.process_scenarios import start_next_attempt
 from audit.report import Report
@@ -50,6 +54,21 @@ def run_scenarios(injector: Injector, names: list[str], report: Report) -> None:
         cluster.wait_for_save()
     else:
         cluster.finish_job()
+
+
+def run_image_scenarios(injector: ImageInjector, names: list[str], report: Report) -> None:
+    injector.cluster.start_hosts(injector.cluster.hosts)
+    injector.settle_job()
+    for name in names:
+        injector.scenario_name = name
+        SCENARIOS[name](injector)
+        report.counts[f"scenario {name}"] += 1
+        injector.settle_job()
+        time.sleep(SPARE_JOIN_S if injector.cluster.spare_count else 0)
+    injector.cluster.finish_job()
+
+
+def check_remains(cluster: Cluster) -> None:
     assert not (files := cluster.disks.list_shared_memory_files()), f"the job left {files} in /dev/shm"
     assert "suspected deadlock" not in cluster.read_stderr(), "the job printed a false deadlock warning"
 
@@ -62,21 +81,35 @@ def audit_job(options: JobOptions, seed: int) -> Report:
     (directory / "output").mkdir(parents=True)
     runner, report = JobRunner(directory / "output"), Report()
     try:
-        cluster = Cluster(runner, directory, seed, find_layout(names), options.node_count)
-        injector = Injector(cluster, random.Random(f"faults {seed}"))
+        layout, generator = find_layout(names), random.Random(f"faults {seed}")
+        cluster = (ImageCluster if layout.takes_images else Cluster)(
+            runner, directory, seed, layout, options.node_count
+        )
+        injector = (
+            ImageInjector(cluster, generator, report=report)
+            if isinstance(cluster, ImageCluster)
+            else Injector(cluster, generator)
+        )
         try:
-            run_scenarios(injector, names, report)
+            if isinstance(injector, ImageInjector):
+                run_image_scenarios(injector, names, report)
+            else:
+                run_scenarios(injector, names, report)
+            check_remains(cluster)
         except AssertionError as error:
             report.add_violation("job", f"{injector.scenario_name or 'start'}: {error}")
             # Otherwise the last hosts to be killed would report the first.
             send_signal(cluster.list_pids(cluster.jobs), signal.SIGSTOP)
         write_faults(directory / FAULT_FILE_NAME, injector.faults)
         (directory / "stderr.txt").write_text(cluster.read_stderr())
+        (directory / "stdout.txt").write_text(cluster.read_stdout())
         history_directory = cluster.disks.translate_path(cluster.disks.get_history_directory())
         shutil.copytree(history_directory, directory / "history", ignore=shutil.ignore_patterns(".libra-journal-*"))
     finally:
         runner.kill_jobs()
-    if cluster.logs.ranks:
+    if any(directory.rglob(NUMBERED_LOG_PATTERN)):
+        report.merge_report(check_image_evidence(read_image_evidence(directory)))
+    elif cluster.logs.ranks:
         report.merge_report(check_evidence(read_evidence(directory)))
     if not report.violations and not options.keeps_logs:
         shutil.rmtree(directory)

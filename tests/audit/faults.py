@@ -17,7 +17,7 @@ SILENCE_REPORT_LIMIT_S = 15
 SPARE_RECOVERY_LIMIT_S = 30
 STOPPING_KINDS = ("crash", "pause", "power_loss", "disk_failure")
 FAILURE_KINDS = (*STOPPING_KINDS, "cut", "pair_cut", "full_cut")
-OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss", "rollback")
+OTHER_KINDS = ("harmless", "deadlock", "full_disk", "checkpoint_loss", "rollback", "image")
 
 
 @dataclass
@@ -37,6 +37,8 @@ class Fault:
     detection_s: float = 0
     # The step that a rollback asks for, or None for any complete save.
     resume_step: int | None = None
+    # In a job of images, when it had stepped and saved again after the fault.
+    settled_time: float | None = None
     description: str = ""
 
     def __post_init__(self) -> None:

@@ -18,6 +18,8 @@ class Layout:
     # The mock applies to the archive if there is one.
     mocks_disks: bool = False
     has_archive: bool = False
+    # The workload makes no checkpoint call, and only the scenarios of images apply.
+    takes_images: bool = False
 
     def has_two_nodes(self) -> bool:
         return self.min_node_count == 2
@@ -33,3 +35,5 @@ REDUNDANCY_3 = Layout(7, options=("--checkpoint-redundancy", 3))
 NO_SURVIVOR_RESTART = Layout(3, 0, (*SHORT_TIMEOUTS, "--restart-on-survivors", "no"))
 TWO_NODES = Layout(2, 2, SHORT_TIMEOUTS)
 ARCHIVE = Layout(options=SHORT_TIMEOUTS, mocks_disks=True, has_archive=True)
+IMAGES = Layout(5, options=("--checkpoint-interval", 1), takes_images=True)
+IMAGES_WITH_SPARES = Layout(5, 2, ("--checkpoint-interval", 1), takes_images=True)

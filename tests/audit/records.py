@@ -45,6 +45,11 @@ def parse_ranks(text: str) -> list[int]:
     return [rank for pair in bounds for rank in range(int(pair[0]), int(pair[-1]) + 1)]
 
 
+def parse_error(time: float, fields: str) -> RankError:
+    function_name, class_name, ranks, text = fields.split(" ", 3)
+    return RankError(time, function_name, class_name, set(parse_ranks(ranks)), text)
+
+
 def read_complete_lines(path: Path, offset: int = 0) -> bytes:
     """Stops before an incomplete line, and before the zeros that a power loss can leave."""
     with path.open("rb") as file:
@@ -100,9 +105,7 @@ class RankLog:
     def get_error(self) -> RankError | None:
         if not self.records["error"]:
             return None
-        record = self.records["error"][0]
-        function_name, class_name, ranks, text = record.text.split(" ", 3)
-        return RankError(record.time, function_name, class_name, set(parse_ranks(ranks)), text)
+        return parse_error(*self.records["error"][0])
 
 
 @dataclass(frozen=True)

@@ -4,9 +4,11 @@ import random
 import signal
 from collections.abc import Callable, Iterable
 from functools import partial
+from typing import Any
 
 from audit import disk_failure_scenarios as disk_failure
 from audit import fencing_scenarios as fencing
+from audit import image_scenarios as images
 from audit import layouts
 from audit import network_scenarios as network
 from audit import process_scenarios as process
@@ -14,10 +16,11 @@ from audit import recovery_scenarios as recovery
 from audit import resume_scenarios as resume
 from audit import storage_scenarios as storage
 from audit.disks import DAMAGE_KINDS
-from audit.injector import Duration, Injector
+from audit.injector import Duration
 from support.job import AGENT_PROCESS_NAME
 
-Scenario = Callable[[Injector], None]
+# Those of images need an ImageInjector.
+Scenario = Callable[[Any], None]
 
 DEFINITE_DURATIONS = (Duration.SHORT, Duration.LONG)
 
@@ -66,8 +69,30 @@ GENERAL_SCENARIOS: dict[str, Scenario] = {
     "kill_rank_with_slow_survivors": fencing.crash_rank_with_slow_survivors,
 }
 
-# A job has one layout, and can run its scenarios and the general ones.
+IMAGE_SCENARIOS: dict[str, Scenario] = {
+    "image_kill_rank": images.crash_rank,
+    "image_lose_host": partial(images.lose_hosts, count=1),
+    "image_lose_host_in_recovery": partial(images.lose_hosts, count=2),
+    "image_lose_all_hosts": images.lose_all_hosts,
+    **{f"image_{kind}_host_short": partial(images.silence_host_briefly, kind=kind) for kind in ("pause", "cut")},
+    **{f"image_replace_{kind}_host": partial(images.replace_silent_host, kind=kind) for kind in ("pause", "cut")},
+    "image_reset_connections": network.reset_connections,
+    "image_stop_and_resume": images.stop_and_resume,
+    "drain_host": partial(images.drain_hosts, method="command", count=1),
+    "drain_host_by_signal": partial(images.drain_hosts, method="signal", count=1),
+    "drain_two_hosts": partial(images.drain_hosts, method="signal", count=2),
+    **{f"{kind}_in_move": partial(images.fail_during_move, kind=kind) for kind in ("pause", "cut", "power_loss")},
+    "hold_up_job": images.hold_up_job,
+    "slow_host": images.slow_host,
+}
+
+# A job has one layout, and can run its scenarios and the general ones, or with images those of IMAGE_SCENARIOS.
 SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
+    layouts.IMAGES: IMAGE_SCENARIOS,
+    layouts.IMAGES_WITH_SPARES: {
+        "leave_faulty_host": images.crash_ranks_of_host,
+        "drain_three_hosts": partial(images.drain_hosts, method="command", count=3),
+    },
     layouts.DEFAULT: GENERAL_SCENARIOS,
     layouts.ONE_SPARE: {
         "replace_paused_host": partial(fencing.replace_paused_host, process_name=None),
@@ -121,11 +146,17 @@ SCENARIOS = {name: SCENARIOS_BY_LAYOUT[layout][name] for name, layout in LAYOUTS
 SCENARIOS[FINAL_SCENARIO] = storage.lose_checkpoint
 
 
+def get_base_layout(layout: layouts.Layout) -> layouts.Layout:
+    """Returns the layout whose scenarios `layout` can run too."""
+    return layouts.IMAGES if layout.takes_images else layouts.DEFAULT
+
+
 def find_layout(names: list[str]) -> layouts.Layout:
-    candidates = {LAYOUTS.get(name, layouts.DEFAULT) for name in names} - {layouts.DEFAULT}
-    if len(candidates) > 1:
+    all_layouts = {LAYOUTS.get(name, layouts.DEFAULT) for name in names}
+    base_layouts = set(map(get_base_layout, all_layouts))
+    if len(base_layouts) > 1 or len(all_layouts - base_layouts) > 1:
         raise ValueError(f"scenarios={names} need different layouts")
-    return candidates.pop() if candidates else layouts.DEFAULT
+    return (all_layouts - base_layouts or base_layouts).pop()
 
 
 def draw_scenarios(seed: int, scenario_count: int) -> list[str]:
@@ -133,7 +164,7 @@ def draw_scenarios(seed: int, scenario_count: int) -> list[str]:
     generator = random.Random(f"scenarios {seed}")
     first_name = list(LAYOUTS)[-seed % len(LAYOUTS)]
     layout = LAYOUTS[first_name]
-    groups = [layout] if layout.has_two_nodes() else [layouts.DEFAULT, layout]
+    groups = [layout] if layout.has_two_nodes() else [get_base_layout(layout), layout]
     name_lists = generator.choices([list(SCENARIOS_BY_LAYOUT[group]) for group in groups], k=scenario_count - 1)
     names = [first_name, *(generator.choice(candidates) for candidates in name_lists)]
-    return [*names, FINAL_SCENARIO] if seed % 8 == 0 and not layout.has_archive else names
+    return [*names, FINAL_SCENARIO] if seed % 8 == 0 and not (layout.has_archive or layout.takes_images) else names

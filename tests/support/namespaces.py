@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from support.job import JobRunner
+from support.processes import ProcessInfo, read_process_info, read_sessions
 
 ADMINISTRATION_PATH = "/usr/sbin:/sbin:/usr/bin:/bin"
 
@@ -18,6 +19,13 @@ def get_host_address(host: int) -> str:
 
 def format_address_set(hosts: Iterable[int]) -> str:
     return "{ " + ", ".join(map(get_host_address, hosts)) + " }"
+
+
+def read_network_namespace(pid: int) -> str | None:
+    try:
+        return os.readlink(f"/proc/{pid}/ns/net")
+    except OSError:
+        return None
 
 
 def find_namespace_error() -> str | None:
@@ -56,6 +64,7 @@ class NamespaceNetwork:
     def __init__(self, runner: JobRunner, host_count: int) -> None:
         self.runner = runner
         self.expiry_time: float | None = None
+        self.holder_pids: set[int] = set()
         self.bridge_pid = self.start_namespace("unshare", "-Urnu")
         self.run_script(self.bridge_pid, "ip link add name bridge0 up type bridge")
         self.host_pids = [self.create_host(host) for host in range(host_count)]
@@ -63,6 +72,7 @@ class NamespaceNetwork:
     def start_namespace(self, *command: object) -> int:
         holder = self.runner.start_command(*command, "sh", "-c", "echo ready; exec cat", stdin=subprocess.PIPE)
         holder.wait_for_output("ready")
+        self.holder_pids.add(holder.process.pid)
         return holder.process.pid
 
     def create_host(self, host: int) -> int:
@@ -82,6 +92,12 @@ class NamespaceNetwork:
     @staticmethod
     def create_prefix(pid: int) -> list[str]:
         return ["nsenter", "--target", str(pid), "--user", "--net", "--uts", "--preserve-credentials"]
+
+    def list_processes(self, host: int) -> list[ProcessInfo]:
+        """Unlike a job's marker, the namespace is also right for a rank that was restored from another host's image."""
+        namespace = read_network_namespace(self.host_pids[host])
+        pids = [pid for pid in read_sessions() if read_network_namespace(pid) == namespace]
+        return [process for process in map(read_process_info, pids) if process and process.pid not in self.holder_pids]
 
     def run_script(self, pid: int, script: str) -> None:
         subprocess.run([*self.create_prefix(pid), "sh", "-ec", script], env={"PATH": ADMINISTRATION_PATH}, check=True)

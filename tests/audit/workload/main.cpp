@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <chrono>
+#include <iostream>
 #include <optional>
 #include <thread>
 
@@ -12,6 +13,7 @@
 #include "output_writer.h"
 #include "program_faults.h"
 #include "record_log.h"
+#include "shared_data.h"
 #include "traffic.h"
 
 namespace audit {
@@ -22,12 +24,15 @@ using HostName = std::array<char, MPI_MAX_PROCESSOR_NAME>;
 struct Options {
   std::filesystem::path log_directory;
   std::filesystem::path history_directory;
+  std::filesystem::path shared_directory;
   std::filesystem::path stop_file;
   std::filesystem::path no_save_file;
   std::uint64_t seed = 1;
   std::int64_t step_count = INT64_MAX;
   unsigned save_interval = 20;
   unsigned sleep_ms = 10;
+  unsigned compute_s = 20;
+  bool is_for_images = false;
   int node_call_count = 3;
   std::size_t field_byte_count = 1'000'000;
 };
@@ -39,6 +44,9 @@ void declare_options(CLI::App& parser, Options& options) {
   parser.option_defaults()->always_capture_default();
   parser.add_option("--log-directory", options.log_directory, "Receives one log per rank and attempt")->required();
   parser.add_option("--history-directory", options.history_directory, "Receives the output of each block");
+  parser.add_option("--shared-directory", options.shared_directory, "Adds MPI-IO in this directory, and windows");
+  parser.add_flag("--images", options.is_for_images, "Makes no checkpoint call, and keeps one log per rank");
+  parser.add_option("--compute-s", options.compute_s, "Time outside MPI after SIGUSR1");
   parser.add_option("--stop-file", options.stop_file, "The job ends once any rank finds this file");
   parser.add_option("--no-save-file", options.no_save_file, "Saves are skipped while any rank finds this file");
   parser.add_option("--seed", options.seed, "Selects the traffic");
@@ -75,8 +83,12 @@ void start_log(const Options& options) {
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   MPI_Get_processor_name(host.data(), &length);
   std::ostringstream name;
-  name << "attempt-" << format_attempt('-') << "-rank-" << rank << '-' << getpid() << ".log";
-  open_log(options.log_directory / name.str());
+  if (options.is_for_images) {
+    name << "numbered-" << rank << ".log";
+  } else {
+    name << "attempt-" << format_attempt('-') << "-rank-" << rank << '-' << getpid() << ".log";
+  }
+  open_log(options.log_directory / name.str(), options.is_for_images);
   start_error_recording(hash_values(options.seed, rank) % 4 == 0);
   write_record("start", format_attempt(' '), rank, rank_count, get_variable("LIBRA_NODE_INDEX"), host.data(), getpid(),
                options.seed, options.field_byte_count);
@@ -94,9 +106,11 @@ int agree_on_decision(const Options& options) {
 
 void run_steps(const Options& options, Model& model) {
   std::optional<Checkpoints> checkpoints;
-  if (options.save_interval != 0) checkpoints.emplace(model);
+  if (options.save_interval != 0 && !options.is_for_images) checkpoints.emplace(model);
   std::optional<History> history;
   if (!options.history_directory.empty()) history.emplace(options.history_directory, model);
+  std::optional<SharedData> shared_data;
+  if (!options.shared_directory.empty()) shared_data.emplace(options.shared_directory, model);
   while (model.step < options.step_count) {
     const int decision = agree_on_decision(options);
     if (decision == stop_running) break;
@@ -105,11 +119,15 @@ void run_steps(const Options& options, Model& model) {
     exchange_messages(model);
     run_collectives(model);
     run_node_collectives(model, options.node_call_count);
+    if (shared_data) shared_data->access_files();
+    if (shared_data) shared_data->access_windows();
     model.finish_step();
+    if (options.is_for_images && model.grid.rank == 0) std::cout << "step " << model.step << '\n' << std::flush;
     if (history) history->write_step();
     if (checkpoints && decision != skip_save && model.step % options.save_interval == 0) checkpoints->start_save();
     std::this_thread::sleep_for(std::chrono::milliseconds(options.sleep_ms));
-    compute_if_requested();
+    delay_step_on_slow_host(options.log_directory);
+    compute_if_requested(std::chrono::seconds(options.compute_s));
     if (checkpoints) checkpoints->poll_save();
   }
   if (checkpoints) checkpoints->wait_for_save();
@@ -119,8 +137,10 @@ void run_workload(const Options& options) {
   install_signal_handlers();
   std::error_code ignored;
   std::filesystem::create_directories(options.log_directory, ignored);
-  const std::jthread output_writer = start_output_writer(
-      options.log_directory / ("output-" + get_variable("LIBRA_RANK") + ".txt"), format_attempt(' '));
+  const std::string suffix = get_variable("LIBRA_RANK") + ".txt";
+  const std::jthread writer =
+      options.is_for_images ? start_heartbeat_writer(options.log_directory / ("heartbeats-" + suffix))
+                            : start_output_writer(options.log_directory / ("output-" + suffix), format_attempt(' '));
   int thread_level = 0;
   MPI_Init_thread(nullptr, nullptr, MPI_THREAD_FUNNELED, &thread_level);
   start_log(options);

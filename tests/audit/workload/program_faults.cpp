@@ -36,10 +36,15 @@ void install_signal_handlers() {
   std::signal(SIGWINCH, [](int) { has_delay_request = true; });
 }
 
-void compute_if_requested() {
+void compute_if_requested(std::chrono::seconds duration) {
   if (!has_compute_request.exchange(false)) return;
-  std::this_thread::sleep_for(std::chrono::seconds(20));
+  std::this_thread::sleep_for(duration);
   write_record("compute_end");
+}
+
+void delay_step_on_slow_host(const std::filesystem::path& directory) {
+  if (std::filesystem::exists(directory / ("slow-" + get_host_name())))
+    std::this_thread::sleep_for(std::chrono::seconds(3));
 }
 
 void delay_exit_if_requested() {

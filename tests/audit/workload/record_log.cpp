@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
 #include <chrono>
+#include <climits>
 #include <cstdio>
 #include <optional>
 
@@ -11,6 +13,7 @@ namespace audit {
 namespace {
 
 std::optional<RecordFile> rank_log;
+std::optional<std::uint64_t> record_index;
 
 }  // namespace
 
@@ -20,15 +23,31 @@ RecordFile::RecordFile(const std::filesystem::path& path)
 }
 
 void RecordFile::append_record(const std::string& kind, const std::string& fields) const {
-  const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
-  const std::string line = kind + ' ' + std::to_string(unix_time.count()) + fields + '\n';
+  append_line(kind + ' ' + format_unix_time() + fields + '\n');
+}
+
+void RecordFile::append_line(const std::string& line) const {
   if (write(descriptor_, line.data(), line.size()) != std::ssize(line)) exit_with_system_error(path_);
 }
 
-void open_log(const std::filesystem::path& path) { rank_log.emplace(path); }
+std::string format_unix_time() {
+  const std::chrono::duration<double> unix_time = std::chrono::system_clock::now().time_since_epoch();
+  return std::to_string(unix_time.count());
+}
+
+std::string get_host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+void open_log(const std::filesystem::path& path, bool is_numbered) {
+  rank_log.emplace(path);
+  if (is_numbered) record_index = 0;
+}
 
 void append_record(const char* kind, const std::string& fields) {
-  if (rank_log) rank_log->append_record(kind, fields);
+  if (rank_log) rank_log->append_record(record_index ? std::to_string((*record_index)++) + ' ' + kind : kind, fields);
 }
 
 std::string format_ranks(const std::vector<int>& ranks) {

@@ -14,13 +14,19 @@ class RecordFile {
   explicit RecordFile(const std::filesystem::path& path);
 
   void append_record(const std::string& kind, const std::string& fields) const;
+  void append_line(const std::string& line) const;
 
  private:
   std::filesystem::path path_;
   int descriptor_;
 };
 
-void open_log(const std::filesystem::path& path);
+std::string format_unix_time();
+std::string get_host_name();
+
+// In a numbered log each line starts with its index. A rank that is restored from an image continues its file, where a
+// lower index then shows which records the restore has discarded.
+void open_log(const std::filesystem::path& path, bool is_numbered);
 void append_record(const char* kind, const std::string& fields);
 
 template <typename... Fields>
