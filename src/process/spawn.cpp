@@ -135,8 +135,8 @@ std::optional<std::string> search_path(const std::string& program) {
 }  // namespace
 
 pid_t spawn_process(const SpawnOptions& options) {
-  ChildContext context{options, get_caller_descriptors(), create_pointer_array(options.arguments), create_pointer_array(options.environment),
-                       ::getpid()};
+  ChildContext context{options, get_caller_descriptors(), create_pointer_array(options.arguments),
+                       create_pointer_array(options.environment), ::getpid()};
   const pid_t pid = start_child(context);
   if (pid < 0) throw_system_error(format_text("cannot create a process for program={}", options.executable_path));
   if (context.error_number == 0) return pid;

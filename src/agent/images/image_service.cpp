@@ -3,6 +3,11 @@
 namespace libra {
 namespace {
 
+// Each host has a command of its own, and a job forms only once every node index has joined.
+constexpr char kJoinModeResumeHint[] =
+    "to resume, repeat each host's command with --resume or --resume-or-start; if hosts have left the job, number the "
+    "remaining ones from --node-index 0, and adjust --spare-nodes and --rendezvous";
+
 using Kind = FreezeObjection::Kind;
 
 constexpr Duration kReadinessPollInterval = std::chrono::milliseconds(250);
@@ -328,8 +333,7 @@ void ImageService::end_round(std::optional<Duration> next_round_delay) {
 }
 
 void ImageService::stop_job(const CheckpointSummary& checkpoint) {
-  // In join mode each host has a command of its own.
-  const std::string hint = context_.job.is_join_mode ? "" : context_.job.format_resume_hint(true);
+  const std::string hint = context_.job.is_join_mode ? kJoinModeResumeHint : context_.job.format_resume_hint(true);
   handlers_.on_cause({StopKind::kInterrupt, kStoppedExitStatus,
                       "stopped at " + checkpoint.describe() + (hint.empty() ? "" : '\n' + hint)});
 }
