@@ -21,7 +21,7 @@ git ls-files '*.c' '*.cpp' '*.h' | xargs clang-format --dry-run --Werror || stat
 "$ruff" check . || status=1
 "$ruff" format --check . || status=1
 git ls-files '*.py' ':!tests' | xargs mypy || status=1
-mypy tests/audit/*.py || status=1
+mypy tests/audit/*.py tests/rehearsal/*.py || status=1
 
 # clang-tidy needs the compilation database and the generated headers, but no object file.
 cmake -S . -B "$build_directory" -G Ninja -DLIBRA_BUILD_TESTS=ON --log-level=WARNING

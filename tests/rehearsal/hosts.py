@@ -16,6 +16,7 @@ from support.processes import send_signal_if_alive
 from support.waiting import wait_until
 
 MODEL_PATH = BUILD_DIRECTORY / "benchmarks" / "bin" / "ocean_model"
+MAX_STEP_COUNT = 2**31 - 2
 PROGRESS_TIMEOUT_S = 300
 STOP_FILE_NAME = "stop"
 
@@ -25,8 +26,13 @@ class Shape:
     node_count: int
     ranks_per_node: int
     spare_count: int
-    model_options: Sequence[object]
+    model_options: Sequence[object] = ()
     mpiexec_options: Sequence[object] = ()
+
+    def create_model_command(self, *options: object) -> list[object]:
+        defaults = ["--group-size", self.ranks_per_node, "--state-kb", 200, "--sweeps", 100, "--history-levels", 2]
+        defaults += ["--history-interval", 5, "--records-per-file", 3]
+        return [MODEL_PATH, *defaults, *self.model_options, *options]
 
 
 class Hosts:
@@ -52,6 +58,9 @@ class Hosts:
     def get_run_directory(self, host: int) -> Path:
         return self.get_disk_path(host) / "run"
 
+    def has_own_cpus(self) -> bool:
+        return self.host_count <= len(os.sched_getaffinity(0))
+
     def get_cpu(self, host: int) -> int:
         cpus = sorted(os.sched_getaffinity(0))
         return cpus[host % len(cpus)]
@@ -72,28 +81,28 @@ class Hosts:
             start_new_session=True,
         )
 
-    def create_command(self, host: int) -> list[object]:
-        rendezvous = ",".join(f"{get_host_address(host)}:7000" for host in (0, 1))
-        return [
-            get_tool_path("mpiexec"),
-            *create_join_options(self.shape.node_count, host, rendezvous, self.key_file),
-            *("-ppn", self.shape.ranks_per_node, "--spare-nodes", self.shape.spare_count),
-            *("--checkpoint-dir", self.mount_path / "checkpoints", "--resume-or-start", *self.shape.mpiexec_options),
-            *(MODEL_PATH, *self.shape.model_options, "--stop-file", STOP_FILE_NAME),
-        ]
-
-    def start_job(self, host: int, command: Sequence[object] = ()) -> None:
-        self.jobs[host] = self.start_command(host, *(command or self.create_command(host)))
-        self.started_jobs.append((host, self.jobs[host]))
+    def start_jobs(self, hosts: list[int]) -> None:
+        """The hosts get consecutive indices in the order of `hosts`, and those beyond the nodes are spares."""
+        node_count = self.shape.node_count
+        rendezvous = ",".join(f"{get_host_address(host)}:7000" for host in hosts[:2])
+        for index, host in enumerate(hosts):
+            self.jobs[host] = self.start_command(
+                host,
+                *(get_tool_path("mpiexec"), *create_join_options(node_count, index, rendezvous, self.key_file)),
+                *("-ppn", self.shape.ranks_per_node, "--spare-nodes", len(hosts) - node_count, "--resume-or-start"),
+                *("--checkpoint-dir", self.mount_path / "checkpoints", *self.shape.mpiexec_options),
+                *self.shape.create_model_command("--steps", MAX_STEP_COUNT, "--stop-file", STOP_FILE_NAME),
+            )
+            self.started_jobs.append((host, self.jobs[host]))
 
     def list_remaining_hosts(self) -> list[int]:
         return [host for host in range(self.host_count) if host not in self.removed_hosts]
 
     def list_active_hosts(self) -> list[int]:
-        return [host for host, job in self.jobs.items() if job.list_ranks()]
+        return [host for host in self.jobs if self.list_pids(host, MODEL_PATH.name)]
 
     def list_pids(self, host: int, name: str | None = None) -> list[int]:
-        return [process.pid for process in self.jobs[host].list_processes() if name in (None, process.name)]
+        return [process.pid for process in self.network.list_processes(host) if name in (None, process.name)]
 
     def signal_agent(self, host: int, signal_number: int) -> None:
         [pid] = self.list_pids(host, AGENT_PROCESS_NAME)
@@ -104,7 +113,10 @@ class Hosts:
         for pid in pids:
             send_signal_if_alive(pid, signal.SIGSTOP)
         self.network.run_script(self.network.bridge_pid, f"ip link set port{host} nomaster")
-        self.jobs.pop(host).kill_processes()
+        while remaining_pids := self.list_pids(host):
+            for pid in remaining_pids:
+                send_signal_if_alive(pid, signal.SIGKILL)
+        self.jobs.pop(host).process.wait()
         self.removed_hosts.add(host)
         shutil.rmtree(self.get_disk_path(host), ignore_errors=True)
 
@@ -112,9 +124,12 @@ class Hosts:
         return "".join(job.read_stdout() for _, job in self.started_jobs)
 
     def read_stderr(self) -> str:
-        return "".join(
-            f"host{host}: {line}\n" for host, job in self.started_jobs for line in job.read_stderr().splitlines()
-        )
+        """Most lines come from all hosts, and are listed once."""
+        lines = (line for _, job in self.started_jobs for line in job.read_stderr().splitlines(keepends=True))
+        return "".join(dict.fromkeys(lines))
+
+    def count_messages(self, pattern: str) -> int:
+        return sum(len(re.findall(pattern, job.read_stderr())) for _, job in self.started_jobs)
 
     def list_steps(self) -> list[int]:
         return [int(step) for step in re.findall(r"^step (\d+) ", self.read_stdout(), re.MULTILINE)]
