@@ -117,13 +117,16 @@ They exist before their agent, so nobody can set `LD_PRELOAD` for them, and a re
 | Patch the relocations of the loaded libraries | It misses each later `dlopen`, and a hook for that changes whose run path counts |
 | Execute again before `main` only to preload, and attach in `MPI_Init` (chosen) | It cannot serve a library from `dlopen`, which gets a warning |
 
-A file that a resumed rank opens before `MPI_Init` is opened before the rollback. With `O_APPEND` that is harmless. Otherwise its offset would lie beyond the new end, or
-a wrapper's `> log` would refuse every resume, so such a file is left out.
+A file that a resumed rank opens before `MPI_Init` is opened before the rollback. With `O_APPEND` that is harmless. Other such files were first left out, with a warning, and a resume then gave wrong
+files with status 0. Now only stdout and stderr are. The rank compares each file's size and time before and after the rollback, and refuses if they differ; the next resume finds it unchanged.
+The descriptor's offset would not do as the test, since a buffering runtime may keep the position to itself.
+
+A program without the journal is refused at its resume. A scan of the working directory for files that changed after the checkpoint would name them, and cover wrappers too, but it would also name Slurm's own log at every resume.
 
 ## Next
 
 1. Send the paths of new roots to the other agents, for the case in which only a lost host knew one.
-2. One node rolls back a shared root alone, with several syncs per file. On a disk that other jobs kept busy, a restart with about ten files took 6.8 s. Sync once, and split the root by file.
+2. One node rolls back a shared root alone. Split the root by file. With up to 32 threads and one sync per directory of moved entries, 2,048 appended and 512 new files took 3.2 s instead of 10.8 s (one run each, on a loaded disk).
 3. Try NFS and Lustre. The lock for `O_APPEND` and the stamps have run only on local file systems.
 4. The simulation does not yet cover copied trees or several ranks.
 5. Free the journal's space when a save fails for lack of it. A program that deletes files to make room gains nothing until two checkpoints later.

@@ -10,7 +10,7 @@ twice its state on one thread, the slowest of 496 ended that round, the spare fe
 | Skip or postpone the verification | It would miss damage that the next loss makes fatal, and the redundancy that the restart reports would be a guess |
 | Fetch from unverified files and publish the shards | A refused attempt would leave shards without a commit record, which the selection takes as proof that a save was never confirmed |
 | The same, but keep them as temporary files until the verdict of the verification (chosen) | The recovery decides from the same map as before. A failed prefetch costs only time |
-| Fetch during the suspicion, from 5 s after the silence | Not built: it needs links outside an attempt, and a guess of the plan. It is the remaining lever, worth up to 5 s |
+| Fetch during the suspicion, from 5 s after the silence | Built later: `early-recovery.md` |
 
 Damaged sources are harmless, because a rebuilt shard is checked against the commit record anyway. The extra round, which lists the files, runs beside the verification. A restart on survivors
 takes the same path. Nothing here concerns the lease: no rank starts and no output file changes earlier than before.

@@ -14,6 +14,15 @@ From the power loss of one of six hosts to the next step, with hosts as network 
 
 The rest is the lease. It has not been measured at full size, where the survivors must also rebuild and repair.
 
+**The repair no longer delays the start.** On 495 machines the ranks waited 26.5 s for it. One node fewer changes the groups of the erasure code, so no fragment is where the new layout expects it, and
+the recovery concluded that the checkpoint tolerated no further loss. But the old fragments stay until the repair is committed. It now counts the hosts that really hold them. The count stays below the layout's, because
+a save that lacks space takes the full count as permission to delete misplaced files. The repair still encodes every node again, paced, at the cost of one more save; keeping intact sets on their old holders would avoid that.
+
+**A full disk.** Without a spare, a node whose disk is full leaves only if one more round shows that the others have the space and the memory, and do not see its directory. On a shared file system a quota is invisible in the
+free space, and each departure would make the next disk full.
+
+**The size of lost ranks** reaches the overlay neighbors in a notice, whenever it has grown by an eighth. A broadcast would cost O(nodes²) messages at the start, when all ranks grow.
+
 **Giving ranks back.** With the short wait, any reboot would leave the job at 1.5 times its step for good. So node 0 restarts the job right after a checkpoint if a standby is present.
 
 | Option | Result |

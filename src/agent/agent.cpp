@@ -167,7 +167,7 @@ class Agent : public MembershipHost {
       report_departure(roster);
       moves_.handle_members(roster, spares);
       if (checkpoint_service_)
-        checkpoint_service_->handle_members(roster, spares, membership_->get_own_member(), listener_);
+        checkpoint_service_->handle_members(roster, spares, membership_->get_own_member(), options_.slot, listener_);
       event_log_.record_event("epoch", std::to_string(roster.epoch));
     });
   }

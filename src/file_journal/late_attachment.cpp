@@ -7,12 +7,15 @@
 #include <unistd.h>
 #include <unwind.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
-#include <vector>
+#include <optional>
 
-#include "base/format.h"
+#include "base/error.h"
+#include "base/memory_mapping.h"
+#include "file_journal/path_filter.h"
 #include "file_journal/preload_interface.h"
 #include "file_journal/preload_variables.h"
 #include "file_journal/rank_journal.h"
@@ -43,27 +46,36 @@ const char* find_program_path() {
   return std::filesystem::equivalent(path, kProgramLink, error) ? path : kProgramLink;
 }
 
-void print_warning(int rank, const std::string& text) {
-  std::fputs(format_text("libra: warning: rank {}: {}; start the job with mpiexec\n", rank, text).c_str(), stderr);
+std::optional<EarlyFile> inspect_descriptor(int descriptor) {
+  const int flags = ::fcntl(descriptor, F_GETFL);
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) || (flags & O_ACCMODE) == O_RDONLY ||
+      (flags & O_APPEND) != 0)
+    return std::nullopt;
+  std::error_code error;
+  return status.st_nlink == 0
+             ? std::nullopt
+             : std::optional(EarlyFile{
+                   descriptor, std::filesystem::read_symlink(format_text("/proc/self/fd/{}", descriptor), error),
+                   status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec});
 }
 
-// A resumed rank opens these files before the rollback, which would invalidate their offsets or find them truncated.
-std::vector<std::uint64_t> list_early_files(int rank) {
-  std::vector<std::uint64_t> path_hashes;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
-    const int descriptor = std::stoi(entry.path().filename());
-    const int flags = ::fcntl(descriptor, F_GETFL);
-    struct stat status {};
-    if (::fstat(descriptor, &status) != 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0 ||
-        (flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0)
-      continue;
-    const std::string path = std::filesystem::read_symlink(entry.path(), error);
-    path_hashes.push_back(hash_path(path));
-    if (descriptor > STDERR_FILENO && !is_excluded_from_rollback(path))
-      print_warning(rank, path + " was opened for writing before MPI_Init, so a resume does not roll it back");
+// A resume continues only if the user has taken charge of the files in the working directory.
+void handle_missing_journal(int state_descriptor, int rank) {
+  const MemoryMapping mapping(state_descriptor, 0, sizeof(NodeState));
+  const NodeState& state = *reinterpret_cast<const NodeState*>(mapping.get_bytes().data());
+  if (matches_any_pattern(format_text("{}/?", state.working_directory).c_str(), state.exclusions)) return;
+  if (state.generation > 1) {
+    throw_error(ErrorClass::kOther,
+                "the program loads MPI at run time, so under this launcher a resume cannot roll back the files in {}; "
+                "to continue with them as they are, add --rollback-exclude '*' to LIBRA_OPTIONS",
+                state.working_directory);
   }
-  return path_hashes;
+  if (rank != 0) return;
+  std::fputs(
+      "libra: warning: the program loads MPI at run time, so its files cannot be rolled back, and a resume needs "
+      "--rollback-exclude '*'; start the job with mpiexec\n",
+      stderr);
 }
 
 }  // namespace
@@ -81,15 +93,35 @@ void execute_with_journal(const std::string& library_directory, char** arguments
   ::execv(find_program_path(), arguments);
 }
 
-void attach_to_journal(int state_descriptor, int rank) {
-  if (&libra_file_journal_1 == nullptr) {
-    if (rank == 0) print_warning(rank, "the program loads MPI at run time, so a resume does not roll its files back");
-    return;
+std::vector<EarlyFile> list_early_files() {
+  std::vector<EarlyFile> files;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", error)) {
+    if (auto file = inspect_descriptor(std::stoi(entry.path().filename()))) files.push_back(std::move(*file));
   }
+  return files;
+}
+
+void attach_to_journal(int state_descriptor, int rank, const std::vector<EarlyFile>& early_files) {
+  if (&libra_file_journal_1 == nullptr) return handle_missing_journal(state_descriptor, rank);
   ::setenv(kStateVariable, format_text("{}:{}", state_descriptor, rank % NodeState::kMaxRankCount).c_str(), 1);
   libra_file_journal_1.start_recording();
-  static const auto& path_hashes = *new std::vector(list_early_files(rank));  // Exit handlers may still write.
-  libra_file_journal_1.excluded_path_hashes = path_hashes;
+  // The launcher or a wrapper truncates these at each start.
+  static auto& stream_hashes = *new std::vector<std::uint64_t>();  // Exit handlers may still write.
+  for (const EarlyFile& file : early_files) {
+    if (file.descriptor <= STDERR_FILENO) stream_hashes.push_back(hash_path(file.path));
+  }
+  libra_file_journal_1.excluded_path_hashes = stream_hashes;
+  const NodeState* state = libra_file_journal_1.state;
+  for (const EarlyFile& file : early_files) {
+    if (state == nullptr || state->generation == 1 || std::ranges::count(stream_hashes, hash_path(file.path)) > 0 ||
+        is_excluded_from_rollback(file.path) || inspect_descriptor(file.descriptor) == file)
+      continue;
+    throw_error(
+        ErrorClass::kOther,
+        "{} was opened for writing before MPI_Init, and has been rolled back since; resume once more, or with mpiexec",
+        file.path);
+  }
 }
 
 }  // namespace libra::file_journal

@@ -3,7 +3,7 @@
 //
 // Invariant: it changes no file of a checkpoint. The shards go to AgentCache::early_directory, and both results to
 // AgentCache::verified_files, where they count only for the digests of the checkpoint that the recovery chooses. So
-// a wrong suspicion, a wrong prediction or a failure costs only time. journal/recovery-prefetch.md has the
+// a wrong suspicion, a wrong prediction or a failure costs only time. journal/early-recovery.md has the
 // measurements.
 #pragma once
 

@@ -138,10 +138,10 @@ void receive_descriptor(ControlSocket& socket, const char* variable) {
   ::setenv(variable, std::to_string(message.attachment.release()).c_str(), 1);
 }
 
-void receive_journal(ControlSocket& socket) {
+void receive_journal(ControlSocket& socket, const std::vector<file_journal::EarlyFile>& early_files) {
   ControlMessage message = receive_setup_message(socket);
   if (!message.attachment) return set_variables(message);
-  file_journal::attach_to_journal(message.attachment.release(), read_number("PMI_RANK"));
+  file_journal::attach_to_journal(message.attachment.release(), read_number("PMI_RANK"), early_files);
 }
 
 ControlSocket connect_to_helper() {
@@ -186,12 +186,13 @@ void attach_to_foreign_launcher() {
   const bool needs_agent = read_number("PMI_SIZE") > 1 || std::getenv("LIBRA_OPTIONS") != nullptr;
   if (std::getenv("PMI_FD") == nullptr || !needs_agent) return reject_unsupported_launcher();
   check_inherited_descriptor("PMI_FD", read_number("PMI_FD"));
+  const std::vector<file_journal::EarlyFile> early_files = file_journal::list_early_files();
   ControlSocket socket = connect_to_helper();
   set_variables(receive_setup_message(socket));
   for (const char* variable : {kSegmentDescriptorVariable, kDoorbellDescriptorVariable, kControlDescriptorVariable}) {
     receive_descriptor(socket, variable);
   }
-  receive_journal(socket);
+  receive_journal(socket, early_files);
   attached_descriptor = check_system_call(::fcntl(socket.get_descriptor(), F_DUPFD_CLOEXEC, 0), "duplicate a socket");
   attached_pid = ::getpid();
   ::on_exit([](int exit_status, void* /*argument*/) { own_exit_status = exit_status & UINT8_MAX; }, nullptr);

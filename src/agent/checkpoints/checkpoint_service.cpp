@@ -115,7 +115,8 @@ class CheckpointService::Implementation {
     });
   }
 
-  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener) {
+  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, int slot,
+                      Listener& listener) {
     std::vector<Member> members = roster.nodes;
     members.insert(members.end(), spares.begin(), spares.end());
     const auto index = static_cast<int>(std::ranges::find(members, self) - members.begin());
@@ -126,9 +127,9 @@ class CheckpointService::Implementation {
                                        .node_index = index,
                                        .placement = roster.placement,
                                        .redundancy = job_.checkpoint_redundancy,
-                                       .node_number = is_node ? roster.node_numbers[index] : self.slot};
+                                       .node_number = is_node ? roster.node_numbers[index] : slot};
     const std::string early_directory =
-        format_text("{}/{}/early-shards/{:x}", directory_, storage::format_node_name(self.slot), self.incarnation);
+        format_text("{}/{}/early-shards/{:x}", directory_, storage::format_node_name(slot), self.incarnation);
     storage_loop_.post([this, options, links, is_node, early_directory] {
       early_recovery_.reset();
       if (!is_node) drop_early_shards();
@@ -385,8 +386,8 @@ void CheckpointService::prepare_for_checkpoint(const CheckpointSummary& checkpoi
 }
 
 void CheckpointService::handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self,
-                                       Listener& listener) {
-  implementation_->handle_members(roster, spares, self, listener);
+                                       int slot, Listener& listener) {
+  implementation_->handle_members(roster, spares, self, slot, listener);
 }
 
 void CheckpointService::handle_loss_prediction(const LossPrediction& prediction) {

@@ -38,8 +38,10 @@ class CheckpointService {
   // the state of a node in the background.
   void prepare_for_checkpoint(const CheckpointSummary& checkpoint);
 
-  // Call it for each epoch, before prepare_attempt(). `self` need not be a member.
-  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, Listener& listener);
+  // Call it for each epoch, before prepare_attempt(). `self` need not be a member, and may stand by under another slot
+  // than its own.
+  void handle_members(const Roster& roster, const std::vector<Member>& spares, const Member& self, int slot,
+                      Listener& listener);
   // See storage/early_recovery.h.
   void handle_loss_prediction(const LossPrediction& prediction);
 
