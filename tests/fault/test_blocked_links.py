@@ -7,7 +7,9 @@ import pytest
 
 from support.blocked_connections import start_jobs_and_block_connections, start_jobs_without_new_connections
 from support.halo_cluster import HaloCluster
-from support.namespaces import find_namespace_error
+from support.join_mode import create_join_options
+from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_address
+from support.paths import get_program_path, get_tool_path
 
 NAMESPACE_ERROR = find_namespace_error()
 pytestmark = pytest.mark.skipif(NAMESPACE_ERROR is not None, reason=str(NAMESPACE_ERROR))
@@ -57,3 +59,22 @@ def test_a_stalled_disk_is_reported_while_new_connections_are_blocked(
     disk_faults.hang_calls("fsync", "checkpoints/node-1/*")
     checkpoint_client.open_gate(1)
     jobs[1].wait_for_output("the disk of node 1")
+
+
+@pytest.mark.large
+def test_a_cut_of_a_data_link_without_heartbeats_is_reported(runner, key_file):
+    """Of 65 nodes, 0 and 21 are adjacent only in the gather."""
+    node_count = 65
+    network = NamespaceNetwork(runner, node_count)
+    jobs = [
+        runner.start_command(
+            *network.create_prefix(pid),
+            get_tool_path("mpiexec"),
+            *create_join_options(node_count, host, f"{get_host_address(0)}:7000", key_file),
+            *("-n", node_count, get_program_path("long_blocks"), "repeat"),
+        )
+        for host, pid in enumerate(network.host_pids)
+    ]
+    jobs[21].wait_for_output("gathered", 2)
+    network.cut_one_way([21], [0])
+    jobs[1].wait_for_output("nodes 0,21 (host0, host21) unreachable", timeout_s=30)
