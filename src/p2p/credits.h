@@ -99,6 +99,11 @@ class Credits final : public PacketService {
     deferring_sender_count_ = count;
     is_incast_ = count > (is_incast_ ? kMaxDoubledSenderCount : kMaxNeighborCount);
   }
+  // Fewer senders form an incast too, if the budget has no allowances for queues of this `cost`.
+  void record_emptied_queue(std::int64_t cost) {
+    is_incast_ |= deferring_sender_count_ > kMaxDoubledSenderCount &&
+                  cost * static_cast<std::int64_t>(deferring_sender_count_) > kGrowthCreditBudget;
+  }
   std::int32_t get_free_budget() const { return free_budget_; }
   // The part of the free budget that the PullScheduler has lent, and that allowances must not take.
   void set_lent_budget(std::int64_t amount) { lent_budget_ = amount; }

@@ -18,6 +18,8 @@ constexpr std::int64_t kMaxOpenPullCountInSweep = 256;
 constexpr std::size_t kMaxUnpacedVisitCount = 256;
 constexpr int kIntervalPerDuration = 8;
 constexpr int kDeepBatchCount = 4;
+// After this many changes of the source, without an emptied queue, the program reads its sources in turn.
+constexpr int kMinTurnCount = 8;
 
 TimePoint compute_next_time(TimePoint start_time, std::size_t visit_count) {
   if (visit_count <= kMaxUnpacedVisitCount) return start_time;
@@ -72,6 +74,7 @@ void PullScheduler::handle_repayment(const Peer& peer) {
 void PullScheduler::set_latest_rank(int rank) {
   if (rank == latest_rank_) return;
   is_reading_whole_queues_ = emptied_queue_cost_ > 0 && !sources_.contains(latest_rank_);
+  turn_count_ = sources_.contains(latest_rank_) ? std::min(turn_count_ + 1, kMinTurnCount) : 0;
   latest_rank_ = rank;
 }
 
@@ -96,6 +99,7 @@ void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
   if (--source.open_pull_count == 0 && source.cost == 0) {
     emptied_queue_cost_ = source.pulled_cost;
     sources_.erase(peer.rank);
+    if (!has_linked_source_) credits_.record_emptied_queue(emptied_queue_cost_);
   }
   credits_.set_deferring_sender_count(sources_.size());
   if (sources_.empty()) {
@@ -103,6 +107,7 @@ void PullScheduler::handle_packet(Peer& peer, Packet& packet) {
     emptied_queue_cost_ = 0;
     has_linked_source_ = false;
     is_reading_whole_queues_ = false;
+    turn_count_ = 0;
   }
   credits_.refund(peer, repay_loan(peer, deferral.unused_budget));
 }
@@ -202,14 +207,15 @@ void PullScheduler::send_keys(Source& source, std::span<const Demand> demands, s
   }
 }
 
-// It may fill a third of the window, and another from the sources just after the latest one. If an incast is read queue
+// It may fill a third of the window, and another from the sources just after the latest one, or most of it if the
+// program reads its sources in turn. If an incast is read queue
 // by queue, it takes whole queues and most of the window instead, since the bytes in flight per round trip bound the
 // rate.
 void PullScheduler::read_ahead() {
   const bool is_deep = has_large_window() && is_reading_whole_queues_;
   const std::int64_t far_size = compute_read_ahead_size();
   const std::int64_t near_size = is_deep ? compute_window_size() * 3 / 4 : far_size;
-  const std::int64_t max_size = is_deep ? compute_window_size() * 7 / 8 : 2 * far_size;
+  const std::int64_t max_size = std::min(compute_window_size() * 7 / 8, is_deep ? INT64_MAX : 2 * far_size);
   // The pulls for one node then share a write, and so do their answers.
   if (is_deep && lent_cost_ > near_size - near_size / kDeepBatchCount) return;
   while (!ready_ranks_.empty()) {
@@ -260,6 +266,10 @@ std::int64_t PullScheduler::compute_window_size() const {
   return kMinWindowSize + std::max<std::int64_t>(credits_.get_free_budget() - kMinWindowSize, 0) / 2;
 }
 
+std::int64_t PullScheduler::compute_read_ahead_size() const {
+  return turn_count_ == kMinTurnCount ? compute_window_size() * 7 / 8 : compute_window_size() / 3;
+}
+
 // The queue may have grown since its report.
 std::int64_t PullScheduler::compute_share(const Source& source) const {
   const std::int64_t queue_budget = source.cost > source.first_cost ? 2 * source.cost : source.cost;
@@ -267,9 +277,11 @@ std::int64_t PullScheduler::compute_share(const Source& source) const {
                                 std::min(queue_budget, compute_read_ahead_size() / std::ssize(sources_)));
 }
 
-// Half of the free window stays for the other sources.
+// Half of the free window stays for the other sources, unless the program needs them only after this queue.
 std::int64_t PullScheduler::compute_demand_budget(const Source& source, std::int64_t reserve_size) const {
-  return std::clamp<std::int64_t>((compute_window_size() + reserve_size - lent_cost_) / 2, 0, 4 * source.cost);
+  const std::int64_t free_size = compute_window_size() + reserve_size - lent_cost_;
+  const bool is_read_alone = is_reading_whole_queues_ && reserve_size == 0;
+  return std::clamp<std::int64_t>(is_read_alone ? free_size * 7 / 8 : free_size / 2, 0, 4 * source.cost);
 }
 
 }  // namespace libra

@@ -80,7 +80,7 @@ class PullScheduler final : public PacketService {
   // Only once pulls have emptied a queue, and not beside direct links, whose buffers need that memory.
   bool has_large_window() const { return credits_.is_incast() && emptied_queue_cost_ > 0 && !has_linked_source_; }
   std::int64_t compute_window_size() const;
-  std::int64_t compute_read_ahead_size() const { return compute_window_size() / 3; }
+  std::int64_t compute_read_ahead_size() const;
   std::int64_t compute_share(const Source& source) const;
   std::int64_t compute_demand_budget(const Source& source, std::int64_t reserve_size) const;
 
@@ -97,6 +97,7 @@ class PullScheduler final : public PacketService {
   std::int64_t open_pull_count_ = 0;
   std::uint64_t sent_pull_count_ = 0;
   int latest_rank_ = -1;  // that was demanded or has repaid its loan
+  int turn_count_ = 0;
   int next_swept_rank_ = 0;
   std::int64_t emptied_queue_cost_ = 0;  // of the latest queue that pulls have emptied
   bool has_linked_source_ = false;
