@@ -24,4 +24,19 @@ class ProgressRequester {
   Duration delay_{};
 };
 
+// Does the same for the senders that owe this rank data, once no data at all has arrived for a while.
+class SenderWaker {
+ public:
+  explicit SenderWaker(PacketHub& hub) : hub_(hub) {}
+
+  // For a stalled wait or test, while Receiver::awaits_senders.
+  void request_if_due(TimePoint now);
+
+ private:
+  PacketHub& hub_;
+  std::int64_t arrival_count_ = -1;
+  TimePoint start_time_;
+  Duration delay_{};
+};
+
 }  // namespace libra

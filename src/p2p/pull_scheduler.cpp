@@ -38,6 +38,17 @@ std::uint64_t hash_keys(std::span<const MatchKey> keys) {
 
 }  // namespace
 
+// In the order of read-ahead.
+std::set<const Peer*> PullScheduler::list_pulled_sources(std::size_t max_visit_count) const {
+  std::set<const Peer*> peers;
+  auto entry = sources_.lower_bound(latest_rank_);
+  for (std::size_t count = 0; count < std::min(sources_.size(), max_visit_count); ++count, ++entry) {
+    if (entry == sources_.end()) entry = sources_.begin();
+    if (entry->second.open_pull_count > 0) peers.insert(entry->second.peer);
+  }
+  return peers;
+}
+
 void PullScheduler::record_failed_probe(const MatchKey& key) {
   if (key.source != kAnySource && !sources_.contains(key.source)) return;
   if (probed_keys_.size() == kMaxProbedKeyCount) probed_keys_.clear();

@@ -35,6 +35,8 @@ class PullScheduler final : public PacketService {
 
   // Whether any rank may have deferred messages for this one. It is true while there are overtaking messages.
   bool has_sources() const { return !sources_.empty(); }
+  bool has_open_pulls() const { return open_pull_count_ > 0; }
+  std::set<const Peer*> list_pulled_sources(std::size_t max_visit_count) const;
 
   void record_posted_receive() { has_new_demand_ = true; }
   void record_failed_probe(const MatchKey& key);

@@ -538,6 +538,16 @@ std::set<int> Receiver::list_active_sources() const {
   return ranks;
 }
 
+std::set<const Peer*> Receiver::list_awaited_senders(std::size_t max_visit_count) const {
+  std::set<const Peer*> peers = pulls_.list_pulled_sources(max_visit_count);
+  for (std::uint32_t index = 0; index < active_receives_.get_end_index() && index < max_visit_count; ++index) {
+    const Ref<Receive>& receive = active_receives_[index];
+    if (receive && (receive->source->is_local || receive->clearance_kind == PacketKind::kDirectClearance))
+      peers.insert(receive->source);
+  }
+  return peers;
+}
+
 std::vector<UnreceivedMessage> Receiver::list_unreceived_messages() const {
   std::vector<UnreceivedMessage> messages;
   for (const std::uint32_t index : unexpected_.list_in_arrival_order()) {

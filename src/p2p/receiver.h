@@ -51,6 +51,9 @@ class Receiver {
 
   // Whether a matched receive still lacks data.
   bool has_active_receives() const { return active_receives_.get_size() > 0; }
+  bool awaits_senders() const { return has_active_receives() || pulls_.has_open_pulls(); }
+  // The senders of the first pulled and incomplete messages, without those whose agent has probably got the data.
+  std::set<const Peer*> list_awaited_senders(std::size_t max_visit_count) const;
   std::vector<UnreceivedMessage> list_unreceived_messages() const;
   // Counts of the program's messages; a cancelled one is in neither.
   std::int64_t get_arrived_user_message_count() const { return arrived_user_message_count_; }

@@ -64,6 +64,7 @@ void WaitLoop::handle_failed_test(const Wait& wait, bool has_progress) {
     const TimePoint now = Clock::now();
     report_stall(wait, now, now);
   }
+  if (is_idle && hub_.receiver.awaits_senders()) hub_.run_or_fail([&] { sender_waker_.request_if_due(Clock::now()); });
   if (is_idle && has_observer_work() && hub_.connection.has_agent()) observer_->handle_idle_wait(wait);
   if (has_progress) return;
   std::atomic<std::uint32_t>& test_count = hub_.status.failed_test_count;
@@ -90,6 +91,7 @@ void WaitLoop::report_stall(const Wait& wait, TimePoint now, TimePoint delay_tim
     }
     const bool is_forced = delay_time == TimePoint::max();
     if (hub_.receiver.has_uncleared_receives()) hub_.receiver.handle_clearance_stall(now, is_forced);
+    if (hub_.receiver.awaits_senders()) sender_waker_.request_if_due(now);
     if (PullScheduler& pulls = hub_.receiver.get_pull_scheduler(); is_forced && pulls.has_sources()) pulls.poll(true);
   });
 }

@@ -4,6 +4,7 @@
 
 #include "p2p/background_progress.h"
 #include "p2p/polling_meter.h"
+#include "p2p/progress_request.h"
 #include "p2p/task_list.h"
 #include "p2p/thread_lock.h"
 #include "transport/backoff.h"
@@ -154,6 +155,7 @@ class WaitLoop {
   Backoff backoff_{hub_.segment};
   std::optional<CorePlacement> core_placement_;  // never empty
   PollingMeter polling_meter_{hub_.status.activity_count};
+  SenderWaker sender_waker_{hub_};
   std::vector<const Wait*> thread_waits_;
   WaitObserver* observer_ = nullptr;
   ThreadLock* thread_lock_ = nullptr;

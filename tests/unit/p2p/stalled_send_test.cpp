@@ -276,6 +276,20 @@ TEST_F(StalledSendTest, MessagesOfCollectivesDoNotSuppressAPull) {
   }));
 }
 
+TEST_F(StalledSendTest, ReceiveWakesTheProgressThreadOfASilentSender) {
+  const auto take_request = [&] { return node_.get_segment().wait_for_progress_request(1, Duration::zero()); };
+  const Ref<Request> send = start_send(long_payload_, 0);
+  Bytes output(long_payload_.size());
+  const Ref<Request> receive = receiver_.start_receive(view_buffer(output), {0, 1, 0});
+  EXPECT_FALSE(take_request());
+  EXPECT_TRUE(poll_until([&] {
+    receiver_.poll_requests(std::array{receive.get()});
+    return take_request();
+  }));
+  node_.wait(*receive);
+  EXPECT_EQ(output, long_payload_);
+}
+
 TEST_F(StalledSendTest, StalledProbePullsItsMessage) {
   exhaust_credit();
   start_send(short_payload_, 1);
