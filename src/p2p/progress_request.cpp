@@ -45,7 +45,8 @@ void ProgressRequester::request_if_due() {
 
 void SenderWaker::request_if_due(TimePoint now) {
   const Receiver& receiver = hub_.receiver;
-  const std::int64_t arrival_count = receiver.get_delivered_fragment_count() + receiver.get_arrived_user_message_count();
+  const std::int64_t arrival_count =
+      receiver.get_delivered_fragment_count() + receiver.get_arrived_user_message_count();
   if (std::exchange(arrival_count_, arrival_count) != arrival_count) {
     start_time_ = now;
     delay_ = kLocalSenderDelay;
