@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import shutil
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -18,14 +19,19 @@ class Disks:
     """`mount_path` is a path in the namespace. This process reaches the same files through /proc."""
 
     def __init__(self, network: NamespaceNetwork, mount_path: Path, disk_size: str) -> None:
+        self.network = network
         self.mount_path = mount_path
+        self.disk_size = disk_size
         self.holder_pid = network.start_namespace(*network.create_prefix(network.bridge_pid), "unshare", "-m")
         mount_path.mkdir()
         script = f"mount -t tmpfs disks . && cd '{mount_path}' && mount -t tmpfs shm /dev/shm && mkdir history"
         for host in range(len(network.host_pids)):
             script += f" && mkdir {host} && mount -t tmpfs -o size={disk_size} disk {host}"
-        command = [*network.create_prefix(network.bridge_pid), self.get_nsenter_option(), "sh", "-c"]
-        result = network.runner.run_command(*command, f"cd '{mount_path}' && {script}")
+        self.run_script(script)
+
+    def run_script(self, script: str) -> None:
+        command = [*self.network.create_prefix(self.network.bridge_pid), self.get_nsenter_option(), "sh", "-c"]
+        result = self.network.runner.run_command(*command, f"cd '{self.mount_path}' && {script}")
         assert result.exit_status == 0, result.stderr
 
     def get_nsenter_option(self) -> str:
@@ -118,6 +124,24 @@ class Disks:
         for path in paths:
             shutil.rmtree(path, ignore_errors=True)
             path.with_name("original").rename(path)
+
+    def measure_largest_state(self, hosts: list[int]) -> int:
+        """Returns the bytes of the largest node's shards in one checkpoint."""
+        sizes: Counter[Path] = Counter()
+        for path in (path for host in hosts for path in self.list_paths(host, "checkpoint-*/rank-*")):
+            with contextlib.suppress(FileNotFoundError):
+                sizes[path.parent] += path.stat().st_size
+        return max(sizes.values())
+
+    @contextlib.contextmanager
+    def set_free_space(self, hosts: list[int], byte_count: int) -> Iterator[None]:
+        """Resizes the disks for the duration of the body."""
+        for host in hosts:
+            size = shutil.disk_usage(self.get_local_path(host)).used + byte_count
+            self.run_script(f"mount --options-mode ignore -o remount,size={size} {host}")
+        yield
+        for host in hosts:
+            self.run_script(f"mount --options-mode ignore -o remount,size={self.disk_size} {host}")
 
     def fill_disk(self, host: int) -> None:
         with contextlib.suppress(OSError), self.get_local_path(host).with_name("filler").open("ab", 0) as filler:

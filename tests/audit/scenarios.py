@@ -128,6 +128,7 @@ SCENARIOS_BY_LAYOUT: dict[layouts.Layout, dict[str, Scenario]] = {
         "wake_host_after_restart_on_survivors": fencing.wake_host_after_restart_on_survivors,
         "fill_disk_then_crash": partial(storage.fill_disk, next_event="crash"),
         "fill_disk_then_lose_power": partial(storage.fill_disk, next_event="power_loss"),
+        "survive_full_disk": storage.replace_full_disk,
         "lose_host_for_good": partial(recovery.lose_host_for_good, count=1),
         "lose_two_hosts_for_good": partial(recovery.lose_host_for_good, count=2),
         **{f"survive_disk_{effect}": partial(disk_failure.fail_disk, effect=effect) for effect in ("error", "stall")},

@@ -12,6 +12,10 @@ from audit.injector import Duration, Injector
 from audit.process_scenarios import admit_spare, kill_rank_now, start_next_attempt
 from audit.records import Attempt
 
+# The free space of the other disks in states of the largest node. The survivors replace a full disk from 18 on.
+SCARCE_STATE_COUNT = 8
+AMPLE_STATE_COUNT = 40
+
 
 def cut_power(injector: Injector, hosts: list[int], waits_for_save: bool = True) -> Fault:
     """The peers get no TCP reset. The hosts stay isolated until the network is healed."""
@@ -124,6 +128,12 @@ def lose_disks_in_turn(injector: Injector) -> None:
         injector.cluster.resume_job(kind)
 
 
+def set_other_free_space(injector: Injector, host: int, state_count: int) -> contextlib.AbstractContextManager[None]:
+    disks, hosts = injector.cluster.disks, injector.cluster.list_active_hosts()
+    other_hosts = [other for other in hosts if other != host]
+    return disks.set_free_space(other_hosts, state_count * disks.measure_largest_state(hosts))
+
+
 @contextlib.contextmanager
 def fill_disk_until_saves_fail(injector: Injector, host: int) -> Iterator[None]:
     """The body runs after two failed saves, and the disk is freed after it."""
@@ -135,14 +145,16 @@ def fill_disk_until_saves_fail(injector: Injector, host: int) -> Iterator[None]:
         return len(attempt.list_records("save_failed")) >= failure_count + 2 * cluster.rank_count
 
     fault = injector.create_fault("full_disk", [host])
-    with injector.record_injection(fault):
-        cluster.wait_for_attempt(has_failed_save, f"a failed save on host{host}")
-    yield
-    cluster.disks.free_disk(host)
-    fault.duration_s = time.time() - fault.time
+    with set_other_free_space(injector, host, SCARCE_STATE_COUNT):
+        with injector.record_injection(fault):
+            cluster.wait_for_attempt(has_failed_save, f"a failed save on host{host}")
+        yield
+        cluster.disks.free_disk(host)
+        fault.duration_s = time.time() - fault.time
 
 
 def replace_full_disk(injector: Injector) -> None:
+    """A spare takes the node, or else the survivors do."""
     admit_spare(injector)
     cluster, (host,) = injector.cluster, injector.choose_hosts()
     key = cluster.read_attempt().key
@@ -152,7 +164,7 @@ def replace_full_disk(injector: Injector) -> None:
         return attempt.key > key
 
     injector.record_fault(injector.create_fault("disk_failure", [host]))
-    with cluster.allow_exit(host):
+    with cluster.allow_exit(host), set_other_free_space(injector, host, AMPLE_STATE_COUNT):
         cluster.wait_for_attempt(has_restarted, f"the replacement of host{host}")
         cluster.wait_for_save()
     cluster.disks.free_disk(host)
