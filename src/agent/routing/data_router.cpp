@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kMaxQueuedByteCount = 8 * kMiB;
 // A larger batch would keep the network idle for longer than it saves.
 constexpr std::size_t kMaxBatchSize = 128 * kKiB;
-// Each write ends with a partly filled segment, so a batch for one node continues for longer.
+// Each write ends with a partly filled segment, so between hosts a batch for one node continues for longer.
 constexpr std::size_t kMaxSingleLinkBatchSize = 640 * kKiB;
 
 }  // namespace
@@ -114,7 +114,7 @@ class DataRouter::Implementation {
         collect_packets();
         const std::size_t byte_count = links_.get_queued_byte_count();
         const bool is_single_link = links_.get_queued_byte_count(latest_node_index_) == byte_count;
-        return byte_count < (is_single_link ? kMaxSingleLinkBatchSize : kMaxBatchSize);
+        return byte_count < (is_single_link && segment_.get_host_policy().waiting.has_other_hosts ? kMaxSingleLinkBatchSize : kMaxBatchSize);
       });
       links_.flush();
     }
