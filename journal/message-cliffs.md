@@ -1,0 +1,71 @@
+# The message path against its targets
+
+The peer is Open MPI 5.0.11, over TCP unless the case has one node. "Delay" is 1 ms per round trip. Local figures are from four loaded cores.
+
+## Cliffs found at a tenth and ten times each size and count
+
+**Bursts after a long computation.** A burst's short messages share writes, but not once the links' thread had taken over, which it does after 0.1 to 0.2 s of computation, and did after 0.5 ms of sends without a poll.
+So no model with long steps ever got shared writes, and no benchmark showed it, since all have short steps. The thread now only flushes for a program that has polled recently, and leaves the sockets when the program sends.
+
+| ms per exchange, 3 nodes | Before | After | Open MPI |
+|---|---|---|---|
+| 600 x 1 KiB after 300 ms of work | 8.8 to 9.5 | 1.3 to 1.8 | 5.7 to 6.1 |
+| 10,000 x 512 B | 61 to 82 | 13 to 15 | 95 to 97 |
+| 12 x 51,200 B after 300 ms of work | 0.75 to 4.1 | 0.70 to 0.85 | 0.49 to 0.60 |
+
+**A send that overlaps computation, after a phase of exchanges.** The progress thread's delay had then grown to 200 ms, and 4 MiB took 46 ms of the sender's 50. A receiver without any arrival for 0.1 ms (1 ms for another node) now wakes the
+threads of the senders that owe it data: 0.5 to 2.6 ms. A time slice of 0.6 ms for that thread, so that it preempts its rank, gained nothing (0.4 to 1.7 against 0.35 to 0.5 ms on four cores).
+
+**Unexpected faces** cost page faults, because the heap was trimmed in every step. All early packets now share one pool, whose idle blocks are freed when another size is needed, so it does not raise the peak: 4.6 to 5.8 ms instead of 6.9 to 9.1.
+One read per poll, a read window of 256 KiB and writes of 1 MiB changed nothing measurable. AVX-512 hashes at 58 GB/s instead of 47, which would save 2% of a 1 MiB exchange; it was not built.
+
+**Long queues with delay**, 31 senders of 2,560 B. The first senders kept the budget and left a window of 1 MiB, of which read-ahead used a third and a demand half.
+
+| ms | Before | Most of the window to the sources in use | An incast from 9 senders of long queues | Open MPI |
+|---|---|---|---|---|
+| 200 each, rank by rank | 116 to 161 | 120, 142 | 86 to 110 | 53 to 79 |
+| 2,000 each, rank by rank | 751 to 936 | 623, 771 | 525 to 655 | 348 to 668 |
+| 2,000 each, in turn | 1,093, 1,133 | 839, 862 | | 424, 573 |
+
+One run of 20,000 x 256 B in turn with delay exceeded its limit of 10 s beside other load. Four later runs took 2.0 to 2.4 s per round.
+
+**Gathers that run ahead** kept an allowance of three blocks: 13,600 B with delay took 590 to 930 µs per call, and now 460 to 560 (Open MPI: 350).
+
+**Not changed.** Back-to-back scans of up to 13,600 B take a round trip each, 1 ms against 0.05 to 0.4, because the top level is an exchange. Back-to-back gathervs of 104 B take twice Open MPI's time, with two messages per call.
+Blocking receives of 100 x 512,000 B take 1.4 times its time.
+
+## The targets
+
+Rows are from an idle 32-core machine, in ms: three runs before, and two after, since the host was busy during a third (vCPUs waited for 844 s). Peers ran beside the latter.
+Real machines are those of `large-gathers.md`, **measured before its changes** unless marked. A ratio is Libra's time over the reference's.
+
+| Row or target | Before | After | Reference | Ratio | What stands in the way |
+|---|---|---|---|---|---|
+| `incast 256 2000 ordered` | 69 to 76 | 94, 83 | 94, 91 | 1.0 | |
+| with delay | 204 to 223 | 233, 238 | 118, 130 | **1.9** | the window holds 4 senders, all on one node and one connection; the peer buffers all 63. By reading |
+| `incast 32768 1 ordered` | 9.9 to 12.5 | 12.5, 13.7 | 8.6, 7.3 | **1.6** | a first message needs a notice and a pull, and both wake a sleeping rank; not profiled |
+| with delay | 21 to 26 | 25, 24 | 28, 33 | 0.8 | |
+| `runs_ahead`; with delay | 12 to 23; 56 to 69 | 17, 11; 52, 51 | 44, 56; 51, 58 | 0.3; 0.9 | |
+| `many_fields`, blocking; with delay | 6.5 to 7.3; 20 to 21 | 4.6, 4.3; 18.5, 21.4 | 5.1, 4.8; 18.7, 18.5 | 0.9; 1.07 | |
+| `bcastlast:8`, µs; with delay | 6.6 to 9.7; 1.3 | 0.8; 1.1, 1.5 | 12.5; 6.0, 9.0 | 0.1; 0.2 | |
+| a receive while the sender computes | 2.2 to 2.5 | 3.6, 2.2 | 1.3 with cross-memory attach, 101 without | **2.3** | two copies, and a thread that has to get a core. On four cores both took 0.7 to 1.7 |
+| the same after a phase of exchanges | 6 to 36 | 2.0, 1.9 | 0.34; 51 | **5.7** | the same |
+| `testall`; `waitsome` of 200,000 | 295 to 1,136; 234 to 406 | 876, 902; 231, 188 | over 17,000 | 0.05 | |
+| `alltoall:136`, 512 ranks | 28 to 30 | 28, 31 | 26, 24 | 1.20 | |
+| faces of 1 MiB + 8 B; with delay | 1.31 to 1.43; 10 to 11 | 1.30, 1.64; 9.7, 10.1 | 1.08, 1.39; 9.1, 10.3 | 1.19; 1.0 | checksums are 9% of the profile, and the copy from the read window 3% |
+| short steps beside a busy process, one node | 1.6 to 1.8 | 1.8, 1.8 | 16 | 0.1 | not comparable: without the busy process they took 1.3 to 1.5 and 12, so the unbound ranks probably shared cores |
+| `steps_during_save`, µs | 299 to 540 | 287, 419 | 80 before the save | **4.4** | not a message cost: the save needs the cores |
+| `reordered_sum`, 900 ranks, 1,000 elements | 4.5 to 5.4 | 4.9, 4.7 | 4.5, 4.3 for integers | 1.08 | |
+| `tiles`; `output`, 24 ranks, µs | 117 to 133; 117 to 215 | 109, 109; 105, 146 | 121, 134; 371, 403 | 0.85; 0.3 | |
+| the same on 128 ranks | 546 to 640; 676 to 873 | 559, 545; 912, 983 | 624, 721; 1,338, 1,452 | 0.8; 0.7 | |
+| small halo, 24; 128 ranks, µs | 9.3 to 11.4; 72 to 91 | 11.7, 13.5; 74, 85 | 13.0, 13.9; 172, 174 | 0.9; 0.5 | |
+| Juno's halo, 24 ranks, µs | 474 to 625 | 502, 1,157 | 1,414, 975 | 0.7 | |
+| 4,000 ranks: incast, s | 5.0 to 6.0 | | 1.9 to 2.7 | **2.6** | packets at the root; see `large-gathers.md` |
+| gatherv; scatterv of 256 MiB, s | 4.0 to 4.7; 2.6 to 3.5 | | 1.9 to 2.7; 1.4 | **2.1**; 2.3 | the same |
+| sum of 8 B | 35 | | 25 | **1.4** | on these machines the floor took 25 to 26 with trees and 35 with exchanges; on earlier ones exchanges won by 10% |
+| `solver`, 16 eight-core machines, after | | 635 to 808 | 402 to 522 | **1.5 to 2.0** | hosts so busy that the floor's round took 13 to 17 ms. On quiet ones, with 4 ms, the ratio was 1.1. No peer ran |
+| 64,000 ranks: alltoall of 4 B, s | 6.5 to 9.0 | | 10 | met | |
+| gatherv, s | 9.2 to 12.1 | | 1.9 to 2.7 | **4.8** | a rendezvous per block of 4 KiB, since bundled |
+| split; Cartesian reorder, s | 1.6, 2.3; 5.6, 7.9 | | | | 128 ranks take turns on one core |
+| crash of all ranks, s until restored | 10.8 | | | met | no host was named |
+| 131,072 ranks through a lost node | | | | **open** | on 130,944 ranks the deadlock survey took gigabytes in some agents |
