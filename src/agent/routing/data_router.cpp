@@ -114,7 +114,9 @@ class DataRouter::Implementation {
         collect_packets();
         const std::size_t byte_count = links_.get_queued_byte_count();
         const bool is_single_link = links_.get_queued_byte_count(latest_node_index_) == byte_count;
-        return byte_count < (is_single_link && segment_.get_host_policy().waiting.has_other_hosts ? kMaxSingleLinkBatchSize : kMaxBatchSize);
+        return byte_count < (is_single_link && segment_.get_host_policy().waiting.has_other_hosts
+                                 ? kMaxSingleLinkBatchSize
+                                 : kMaxBatchSize);
       });
       links_.flush();
     }
