@@ -14,7 +14,9 @@ Duration compute_pacing_duration(std::uint64_t byte_count, Duration max_duration
 
 class PacingPolicy {
  public:
-  explicit PacingPolicy(Duration duration) : duration_(duration) {}
+  // Unless it `expects_idle_time`, a node that finds almost none does not wait for the deadline.
+  explicit PacingPolicy(Duration duration, bool expects_idle_time = false)
+      : duration_(duration), expects_idle_time_(expects_idle_time) {}
 
   // The sample stands for the last `interval`.
   Pace record_sample(bool has_idle_core, Duration interval);
@@ -26,6 +28,7 @@ class PacingPolicy {
 
  private:
   Duration duration_;
+  bool expects_idle_time_;
   Duration elapsed_time_{};
   Duration busy_time_{};
   Duration paused_time_{};

@@ -16,8 +16,16 @@ int IdleCoreCounter::count_idle_cores(Duration interval) {
   return std::max(0, core_count - runnable_count);
 }
 
-bool IdleCoreCounter::estimate_is_busy(Duration interval) {
-  return std::ranges::count(sampler_.sample_ranks(interval), false, &RankSample::is_waiting) >= count_cores();
+LoadSample IdleCoreCounter::estimate_load(Duration interval) {
+  const std::span<const RankSample> samples = sampler_.sample_ranks(interval);
+  previous_samples_.resize(samples.size());
+  int active_count = 0;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    const RankSample previous = std::exchange(previous_samples_[index], samples[index]);
+    if (!previous.is_waiting || !samples[index].is_waiting || previous.activity_count != samples[index].activity_count)
+      ++active_count;
+  }
+  return {std::ranges::count(samples, false, &RankSample::is_waiting) >= count_cores(), active_count < count_cores()};
 }
 
 int IdleCoreCounter::count_cores() const {

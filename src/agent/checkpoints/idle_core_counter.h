@@ -4,6 +4,11 @@
 
 namespace libra {
 
+struct LoadSample {
+  bool is_busy = false;        // no core is idle
+  bool has_long_wait = false;  // one has been idle since the previous sample
+};
+
 // Counts the cores that the ranks of this agent leave idle. Nodes that share a host share its cores in proportion to
 // their ranks. Use it on the control thread.
 class IdleCoreCounter {
@@ -13,7 +18,7 @@ class IdleCoreCounter {
   // `interval` is the time since the last call of either function.
   int count_idle_cores(Duration interval);
   // Reads nothing from /proc, so a rank that sleeps outside MPI counts as busy.
-  bool estimate_is_busy(Duration interval);
+  LoadSample estimate_load(Duration interval);
 
  private:
   int count_cores() const;
@@ -21,6 +26,7 @@ class IdleCoreCounter {
 
   const HostSegments& segments_;
   RankSampler sampler_{segments_};
+  std::vector<RankSample> previous_samples_;  // of estimate_load()
 };
 
 }  // namespace libra

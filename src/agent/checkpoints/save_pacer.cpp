@@ -15,6 +15,9 @@ constexpr Duration kMaxSampleInterval = std::chrono::milliseconds(100);
 constexpr Duration kLoadSampleInterval = std::chrono::milliseconds(97);
 // A machine's last few seconds predict its next minute better than a longer history (journal/save-pacing.md).
 constexpr double kLoadTimeConstantS = 4;
+// A machine stays slow for a minute or two. A node with this share of long waits in that time will have them again.
+constexpr double kHistoryTimeConstantS = 120;
+constexpr double kMinLongWaitShare = 0.03;
 
 }  // namespace
 
@@ -34,14 +37,14 @@ void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
   if (!transfer) was_last_transfer_awaited_ = policy_.is_awaited();
   if (!transfer) return end_transfer();
   const TimePoint now = Clock::now();
-  idle_cores_.estimate_is_busy(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
+  idle_cores_.estimate_load(now - std::exchange(last_sample_time_, now));  // Earlier tests do not count.
   Duration max_duration = max_duration_;
   if (!transfer->is_repair) {
     const Duration interval = now - std::exchange(last_save_time_, now);
     if (transfer->is_periodic) max_duration = std::min(max_duration, interval * 3 / 4);
     if (image_interval_ > Duration::zero()) max_duration = std::min(max_duration, image_interval_);
   }
-  policy_ = storage::PacingPolicy(storage::compute_pacing_duration(transfer->byte_count, max_duration));
+  policy_ = storage::PacingPolicy(storage::compute_pacing_duration(transfer->byte_count, max_duration), long_wait_share_ >= kMinLongWaitShare);
   sample_ranks();
 }
 
@@ -70,8 +73,9 @@ void SavePacer::sample_ranks() {
 // A blocking save is fastest with all holders.
 void SavePacer::sample_load(Duration interval) {
   if (segments_.are_ranks_frozen()) return;
-  const double sample = load_counter_.estimate_is_busy(interval) ? 1 : 0;
-  busy_share_ += (sample - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
+  const LoadSample sample = load_counter_.estimate_load(interval);
+  long_wait_share_ += ((sample.has_long_wait ? 1 : 0) - long_wait_share_) * convert_to_seconds(interval) / kHistoryTimeConstantS;
+  busy_share_ += ((sample.is_busy ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
   service_->set_busy_percent(was_last_transfer_awaited_ ? 0 : static_cast<int>(100 * busy_share_));
 }
 

@@ -36,12 +36,14 @@ class SavePacer {
   Duration image_interval_;  // zero unless the user has set it
   TimePoint last_save_time_ = Clock::now();
   TimePoint last_sample_time_;
-  storage::PacingPolicy policy_{{}};
+  storage::PacingPolicy policy_{Duration()};
   storage::Pace pace_ = storage::Pace::kFullSpeed;
   int thread_limit_ = LaneThreads::kMaxLaneCount;
   Timer timer_;
   IdleCoreCounter load_counter_{segments_};
-  double busy_share_ = 0;  // a moving average
+  // Moving averages.
+  double busy_share_ = 0;
+  double long_wait_share_ = 0;
   bool was_last_transfer_awaited_ = false;
   std::optional<ObserverTimer> load_timer_;
 };

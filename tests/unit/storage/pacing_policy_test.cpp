@@ -55,6 +55,12 @@ TEST(PacingPolicyTest, EndsAtTheDeadline) {
   EXPECT_EQ(policy.get_elapsed_time(), 60s);
 }
 
+TEST(PacingPolicyTest, NodeThatHasHadIdleTimeWaitsUntilTheDeadline) {
+  PacingPolicy policy(60s, true);
+  EXPECT_EQ(record_samples(policy, false, 59s), Pace::kPaused);
+  EXPECT_EQ(record_samples(policy, false, 1s), Pace::kFullSpeed);
+}
+
 TEST(PacingPolicyTest, EndsEarlyWithoutIdleTime) {
   PacingPolicy policy(60s);
   EXPECT_EQ(record_samples(policy, false, 19s), Pace::kPaused);
