@@ -48,3 +48,15 @@ half of the spare memory is left for it.
 In the second row the saves also slow the `memcpy`. The first image of an attempt still takes about five times a `memcpy`, since it allocates the copy.
 
 With 8 ranks of 105 MB on a quiet 32-core Xeon (2c36096, three runs), later stalls had medians of 35 to 39 ms, or 1.52, 1.53 and 1.66 times a `memcpy`. The first took 74 to 89 ms, or 3.5 times.
+
+## Allocating the first image ahead
+
+On 496 virtual machines the first image of an attempt stalled the job for about 10 s: fresh pages cost the slowest machine that much, and all waited for it.
+
+| Option | Verdict |
+|---|---|
+| `fork`, and copy on write | The ranks rewrite their state in the next step, so the same fresh pages would be allocated then, one fault each, and at every image. Not built |
+| A thread at idle priority | While it starves it would hold the agent's address space lock. Not built |
+| Chunks of 8 MiB on the capture thread, while a core has been idle for 50 ms (chosen) | Huge pages where the kernel has them. A job without idle time allocates in the stall, as before |
+
+The rule for memory is the one for keeping an image's pages, with a margin. Each move starts an attempt, so a host whose ranks stay now keeps its files; otherwise every move would make the next image a first one everywhere.

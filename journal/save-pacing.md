@@ -61,7 +61,7 @@ shards. The five least idle machines were in one group, and had stored 43 to 75%
 of idle time or disk wait unused. **So the coupling within a group costs more than I assumed:** a sender stops once it is 4 MiB ahead of its busiest holder, and several busy holders are rarely idle together.
 A cursor per holder would remove that. It needs data fragments that can be cut independently, and a second pass for the parity.
 
-## What stands in the way of 5 s
+## Why pacing alone cannot reach 5 s
 
 A machine stays slow for a minute or two, and then has little idle time. A replay of the trace gives each of the 496 machines its idle time until the deadline, and work in proportion to its slowness.
 The largest rest in seconds, for saves that start at four different steps:
@@ -72,8 +72,50 @@ The largest rest in seconds, for saves that start at four different steps:
 | 8 s | 6.4 to 10.4 | 4.3 to 9.3 | 3.9 to 8.6 |
 | 10 s, as measured | 9.6 to 13.6 | 7.4 to 12.5 | 7.1 to 11.8 |
 
-So pacing alone cannot bring the full size from 20 to 26 s below about 7 to 12 s, and a confirmation within 90 s allows no later deadline. The slowest machine needs less work. Half of it is holding
-the fragments of others, so the next step is to let a sender choose, per save, nine of ten or more holders, and skip the busiest. The commit record would then have to name the holders.
-Moving off slow machines, and unchanged pages, shrink the same rest.
+So pacing alone cannot bring the full size from 20 to 26 s below about 7 to 12 s. The slowest machine needs less work, and half of it is holding the fragments of others.
+
+## A cursor per holder
+
+| Option | Verdict |
+|---|---|
+| A queue without a limit, in memory or on disk | Up to 9/8 of the state. Not built |
+| Data fragments that are cut independently, and a second pass for the parity | Another format, and always two passes. Not built |
+| Recompute the pieces of a holder that lags (chosen) | An index of 32 bytes per block makes the stream reproducible, and the checksum of each piece proves it. The format stays |
+
+A data piece costs the encoding of about two blocks, and a parity piece that of its stripe, so the least busy holder gets the parity. A holder reports its pause, and only then is it left behind:
+at full speed the pass still waits for the slowest link, and recomputes nothing.
+
+## Skipping the busiest holders
+
+A larger group, from which a sender picks nine, would change which runs of nodes may fail. So the groups stay, and a sender drops holders together with data fragments: 6 + 1 instead of 8 + 1 costs 4% more bytes.
+The replay gives an average machine 5.2 s of work for its own state and 4.8 s as a holder; that split is an assumption. It has saves at nine steps of the trace. Least, mean and largest delay in seconds:
+
+| Holders that are skipped, per group | Deadline of 55 s | 75 s | 75 s, and a fifth fewer bytes |
+|---|---|---|---|
+| none | 8.9, 10.1, 11.0 | 6.0, 7.5, 9.1 | 3.6, 4.9, 6.6 |
+| the busiest of the last 2 steps | 2.1, 4.2, 8.6 | 0, 1.8, 6.6 | 0, 0.8, 3.6 |
+| **the two busiest of the last 2 steps** | **1.5, 2.7, 4.1** | **0, 0.5, 2.1** | 0, 0.1, 1.0 |
+| the three busiest | 1.8, 3.2, 5.4 | 0, 0.6, 2.2 | 0, 0.2, 1.1 |
+| the two busiest of the last 8 or 20 steps | 1.5, 3.5, 10.9 | 0, 1.3, 7.1 | 0, 0.6, 4.3 |
+| the two with the least idle time to come, if that were known | 1.5, 2.4, 3.6 | 0, 0.5, 2.1 | 0, 0.1, 1.0 |
+
+I expected a long history to predict better. The last few seconds are almost as good as knowing the future, so the load is a moving average over 4 s. With less left at the deadline, that moved from 55 to 63 s.
+
+**Fewer bytes** gain 0.4 s once holders are skipped, so no codec was built. A difference from the previous checkpoint would also chain the fragments of all saves. A higher order of prediction would suit the probe,
+whose state is two sine waves, but says nothing about a model.
+
+**Spreading the rest** gains nothing. Each second by which the slowest machine extends a step is the only way for it to get a second of work done, whenever that happens.
+
+## The first run at full size
+
+496 one-core machines with images, with both changes (1fd83ebc). Ordinary steps took 2.8 to 3.3 s. The step with the freeze took 15.6 s, the next three 6.7, 4.0 and 3.9 s, and six more around the deadline 4.0 to 6.4 s. The image was confirmed 70 s after the copy.
+That is about 12 s for the stall and 17 s for the transfer, far from the replay. The machines' counters cover only an earlier image, in which the slowest ones lost up to 63% of their time to their hosts, for about 30 s. Four defects showed, from that and from reading:
+
+| Defect | Change |
+|---|---|
+| That earlier image was not paced: it followed a move at once, and the deadline was three quarters of the time since the attempt's start | The limit applies only to a program's own saves, and not to the first after a move |
+| A node was paced only from the start of its own save. The others, idle while they waited for its copy, sent to it at full speed | It accepts one window per sender until then |
+| A machine that was slow for 21 s gave up waiting, although it had had idle time before and would again | Only a node without long waits in the last minutes gives up |
+| The first image allocated its memory during the stall | See `image-stall.md` |
 
 A program without idle time gains nothing from pacing. See `save-pipeline.md` for that.

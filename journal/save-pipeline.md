@@ -42,3 +42,28 @@ which are most of the work, and now gets each block from another core's cache. T
 
 **`O_DIRECT` (not built).** In a separate program, writes of 2 MiB cost 0.11 ns per byte against 0.43 through the page cache, and writes of 256 KiB 0.29. That would save a fifth. But they block for the disk's
 1 ns per byte, in the idle time that a paced save must use, so they need asynchronous submission first.
+
+## Lanes
+
+A lane takes a range of ranks through all stages on one thread, with its own connections, and writes what the same lane of other nodes sends. Its fragments are a set of their own, which the readers already supported.
+The storage thread still syncs and publishes all files together, so the fencing of directories is unchanged, and it blocks when a lane does, so the detection of hung disks is too.
+Lanes start at the first save that needs them. A semaphore admits as many at once as cores are idle; without it, one idle core would have let eight threads displace ranks.
+
+A quiet AMD EPYC of 32 cores, random data, three alternating runs:
+
+| Case | One thread | Lanes |
+|---|---|---|
+| 2 nodes of 32 ranks and 1.7 GB, in memory: s until confirmed | 9.89, 3.11, 3.24 | 0.75, 0.72, 0.73 |
+| its ns of processor time per byte | 5.9, 1.9, 1.9 | 2.9, 2.7, 2.9 |
+| the same on one disk: s | 7.46, 6.83, 7.37 | 6.86, 2.31, 7.19 |
+| its ns per byte | 2.0, 1.9, 1.8 | 3.1, 2.8, 2.7 |
+| steps of 75 us on all cores, 4 nodes of 840 MB: s lost per save | 1.34, 1.36 | 0.43, 0.43, 0.49 |
+| a step before; during the save, ms | 0.15; 1.2 and 0.17; 1.9 | 0.15; 3.6, 0.15; 3.8 and 0.18; 5.6 |
+
+The first run of one thread was disturbed, and has no figure for the short steps. The disk took 6.7 GB per save, at about 1 GB/s in five runs of six, so it hides the gain.
+
+**The processor time per byte rose by half.** I did not profile that; sixteen threads share the memory and the kernel's allocator. With one thread, a profile of ten nodes had 36% in writes to the page cache,
+19% in reads of the staging files, 26% in the sockets, 8% in checksums, and 10% in compression and parity. So what stands in the way is the kernel's copies: `O_DIRECT`, and huge pages for the staging files, are next.
+
+**Short steps are slower during the save than before, and the job loses a third as much.** Ranks that use every core lose what the save takes from any one of them. A ratio of 1.2 would need a save that runs a sixth
+of the time. That loses at least the same seconds, and with many nodes far more, unless all pause at the same moments. So the lost seconds are the measure, and their limit is the save's processor time over the cores: 0.2 s here.
