@@ -60,3 +60,6 @@ On 496 virtual machines the first image of an attempt stalled the job for about 
 | Chunks of 8 MiB on the capture thread, while a core has been idle for 50 ms (chosen) | Huge pages where the kernel has them. A job without idle time allocates in the stall, as before |
 
 The rule for memory is the one for keeping an image's pages, with a margin. Each move starts an attempt, so a host whose ranks stay now keeps its files; otherwise every move would make the next image a first one everywhere.
+
+`image_stall 105` with 2 ranks on 4 cores of a heavily loaded machine, alternately. A first image after 2 s, before the allocation begins, stalled them for 59, 328 and 77 ms. One after 7 s took 38, 39 and 43 ms,
+or 2.4 to 3.0 times a `memcpy`; the second images of those six runs took 22 to 42 ms. So the first image now costs about as much as the others, but the target of 2 is not shown on a quiet machine.

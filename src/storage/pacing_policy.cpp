@@ -39,8 +39,8 @@ Pace PacingPolicy::record_sample(bool has_idle_core, Duration interval) {
 }
 
 bool PacingPolicy::has_ended() const {
-  return elapsed_time_ >= duration_ ||
-         (!expects_idle_time_ && elapsed_time_ >= kTrialShare * duration_ && paused_time_ >= kMaxPausedShare * elapsed_time_);
+  return elapsed_time_ >= duration_ || (!expects_idle_time_ && elapsed_time_ >= kTrialShare * duration_ &&
+                                        paused_time_ >= kMaxPausedShare * elapsed_time_);
 }
 
 }  // namespace libra::storage

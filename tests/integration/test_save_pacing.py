@@ -12,9 +12,12 @@ MIN_PAUSE_S = 1
 DELAY_S = 4
 
 
-def measure_pause_s(runner, tmp_path, *delays_s):
+def measure_pauses_s(runner, tmp_path, *delays_s):
     directory = tmp_path / "checkpoints"
-    first, second = (("-n", 1, get_program_path("busy_save"), directory, BYTE_COUNT, delay_s) for delay_s in delays_s)
+    first, second = (
+        ("-n", 1, get_program_path("busy_save"), directory / f"node-{index}", BYTE_COUNT, delay_s)
+        for index, delay_s in enumerate(delays_s)
+    )
     result = runner.run_command(
         *("taskset", "-c", max(os.sched_getaffinity(0)), get_tool_path("mpiexec")),
         *("--virtual-nodes", 2, "--checkpoint-dir", directory, *first, ":", *second),
@@ -23,15 +26,15 @@ def measure_pause_s(runner, tmp_path, *delays_s):
     assert (result.exit_status, result.stderr) == (0, "")
     stored_times_s = [float(line) for line in result.stdout.split()]
     assert len(stored_times_s) == 2
-    return min(stored_times_s)
+    return stored_times_s
 
 
 def test_save_stays_off_a_busy_core_and_is_still_confirmed(runner, tmp_path):
-    assert measure_pause_s(runner, tmp_path, DELAY_S, DELAY_S) >= 0.9 * MIN_PAUSE_S
+    assert min(measure_pauses_s(runner, tmp_path, DELAY_S, DELAY_S)) >= 0.9 * MIN_PAUSE_S
 
 
 def test_node_that_has_had_idle_time_waits_for_more_until_the_deadline(runner, tmp_path):
-    assert measure_pause_s(runner, tmp_path, 10, 0) >= 0.9 * 3 * MIN_PAUSE_S
+    assert max(measure_pauses_s(runner, tmp_path, 10, 0)) >= 0.9 * 3 * MIN_PAUSE_S
 
 
 def test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost(runner, tmp_path):

@@ -44,7 +44,8 @@ void SavePacer::handle_transfer(const std::optional<Transfer>& transfer) {
     if (transfer->is_periodic) max_duration = std::min(max_duration, interval * 3 / 4);
     if (image_interval_ > Duration::zero()) max_duration = std::min(max_duration, image_interval_);
   }
-  policy_ = storage::PacingPolicy(storage::compute_pacing_duration(transfer->byte_count, max_duration), long_wait_share_ >= kMinLongWaitShare);
+  policy_ = storage::PacingPolicy(storage::compute_pacing_duration(transfer->byte_count, max_duration),
+                                  long_wait_share_ >= kMinLongWaitShare);
   sample_ranks();
 }
 
@@ -74,7 +75,8 @@ void SavePacer::sample_ranks() {
 void SavePacer::sample_load(Duration interval) {
   if (segments_.are_ranks_frozen()) return;
   const LoadSample sample = load_counter_.estimate_load(interval);
-  long_wait_share_ += ((sample.has_long_wait ? 1 : 0) - long_wait_share_) * convert_to_seconds(interval) / kHistoryTimeConstantS;
+  long_wait_share_ +=
+      ((sample.has_long_wait ? 1 : 0) - long_wait_share_) * convert_to_seconds(interval) / kHistoryTimeConstantS;
   busy_share_ += ((sample.is_busy ? 1 : 0) - busy_share_) * convert_to_seconds(interval) / kLoadTimeConstantS;
   service_->set_busy_percent(was_last_transfer_awaited_ ? 0 : static_cast<int>(100 * busy_share_));
 }

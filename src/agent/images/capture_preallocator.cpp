@@ -6,6 +6,8 @@ namespace {
 // A short job needs no image, and a longer one is still allocating its own memory.
 constexpr Duration kStartDelay = std::chrono::seconds(3);
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
+// A plan reads the status of every rank.
+constexpr int kChecksPerPlan = 16;
 constexpr Duration kSampleInterval = std::chrono::milliseconds(20);
 // Bounds the cost of the samples on a node with many ranks.
 constexpr int kMinIntervalPerSampleTime = 50;
@@ -33,12 +35,13 @@ void CapturePreallocator::check_memory() {
   const Prospect prospect = get_prospect_();
   CaptureThread& thread = context_.storage.get_capture_thread();
   if (prospect == Prospect::kNoImage) return thread.post_file_task(&CaptureFiles::free_memory, [] {});
-  const auto has_work = std::make_shared<bool>();
-  const auto sources = prospect == Prospect::kImagePossible ? list_sources() : std::vector<CaptureSource>();
+  const auto has_work = std::make_shared<bool>(has_work_);
+  const bool should_plan = prospect == Prospect::kImagePossible && check_count_++ % kChecksPerPlan == 0;
+  const auto sources = should_plan ? list_sources() : std::vector<CaptureSource>();
   thread.post_file_task(
       [has_work, sources](CaptureFiles& files) {
         files.free_memory_if_scarce();
-        *has_work = files.plan_allocation(sources);
+        if (!sources.empty()) *has_work = files.plan_allocation(sources);
       },
       [this, has_work, lifetime = std::weak_ptr(lifetime_)] {
         if (lifetime.expired()) return;

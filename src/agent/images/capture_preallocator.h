@@ -26,6 +26,7 @@ class CapturePreallocator {
   TimePoint last_sample_time_ = Clock::now();
   TimePoint last_busy_time_ = last_sample_time_;
   TimePoint next_check_time_;
+  int check_count_ = 0;
   bool has_work_ = false;
   Timer timer_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
