@@ -1,7 +1,6 @@
 #include "fabric/provider_library.h"
 
 #include <dlfcn.h>
-#include <malloc.h>
 
 #include <cstdlib>
 #include <memory>
@@ -81,7 +80,6 @@ ProviderLibrary::~ProviderLibrary() {
   LibraryHandle connection_library = find_loaded_library(kConnectionLibraryName);
   ::dlclose(handle_);
   unload_connection_library(std::move(connection_library));
-  ::malloc_trim(0);  // The provider's freed buffers would be saved in the image.
 }
 
 void* ProviderLibrary::get_symbol(const char* name) const {

@@ -32,7 +32,7 @@ void send_packet_to_self(Endpoint& endpoint) {
   PacketCounter counter;
   bool has_sent = false;
   for (const TimePoint deadline = Clock::now() + kPacketTimeout; counter.packet_count == 0;) {
-    if (Clock::now() > deadline) throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive");
+    if (Clock::now() > deadline) throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive (see ulimit -l)");
     if (!has_sent) {
       const Endpoint::SendStatus status = endpoint.send_packet(*self, endpoint.get_send_buffer().size(), 0);
       if (status == Endpoint::SendStatus::kFailed) counter.handle_send_completion(0, false);
@@ -73,13 +73,19 @@ void check_resources(const std::set<std::string>& initial_resources) {
 
 }  // namespace
 
+std::unique_ptr<Endpoint> open_checked_endpoint(const EndpointSettings& settings) {
+  std::unique_ptr<Endpoint> endpoint = open_endpoint(settings);
+  send_packet_to_self(*endpoint);
+  return endpoint;
+}
+
 void try_provider(const EndpointSettings& settings, bool must_unload) {
   set_provider_variables();
-  if (!must_unload) return send_packet_to_self(*open_endpoint(settings));
+  if (!must_unload) return open_checked_endpoint(settings).reset();
   const std::set<std::string> initial_resources = list_resources();
   // A rank opens the provider again after each save.
   for (int index = 0; index < 2; ++index) {
-    send_packet_to_self(*open_endpoint(settings));
+    open_checked_endpoint(settings);
     check_resources(initial_resources);
   }
 }

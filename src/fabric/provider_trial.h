@@ -4,9 +4,12 @@
 
 namespace libra::fabric {
 
-// Opens an endpoint, sends a packet to it, and closes it. With `must_unload`, nothing that an image cannot hold may
-// remain in the process after that. Throws an Error that names the failed step. Call it in a process of its own, with
-// one thread.
+// Opens an endpoint and sends a packet to it, which also makes the provider allocate its pools. Throws an Error that
+// names the failed step.
+std::unique_ptr<Endpoint> open_checked_endpoint(const EndpointSettings& settings);
+
+// Opens and closes such an endpoint. With `must_unload`, nothing that an image cannot hold may remain in the process
+// after that. Call it in a process of its own, with one thread.
 void try_provider(const EndpointSettings& settings, bool must_unload);
 
 }  // namespace libra::fabric

@@ -1,11 +1,13 @@
 #include "transport/rank_fabric.h"
 
+#include <malloc.h>
 #include <pthread.h>
 
 #include <cstdlib>
 
 #include "base/error.h"
 #include "fabric/provider_library.h"
+#include "fabric/provider_trial.h"
 #include "image/suspension.h"
 #include "transport/library_thread.h"
 
@@ -13,6 +15,12 @@ namespace libra {
 namespace {
 
 constexpr Duration kExitLockTimeout = std::chrono::seconds(1);
+// A freeze must wait for an endpoint that is being opened, and the freezes of a move follow each other closely. So the
+// next endpoint opens only after this many times the duration of the previous opening.
+constexpr int kReopeningDelayFactor = 4;
+constexpr Duration kMaxReopeningDelay = std::chrono::seconds(10);
+// Larger than the gaps between the provider's allocations.
+constexpr std::size_t kLastHeapBlockSize = kMiB;
 
 // Null in a forked child, which must leave its parent's endpoint alone.
 RankFabric* exiting_fabric = nullptr;
@@ -54,6 +62,10 @@ void RankFabric::run_thread() {
   ::pthread_setname_np(::pthread_self(), "libra-fabric");
   for (Lock lock(mutex_);;) {
     condition_.wait(lock, [this] { return should_open_ && suspension_count_ == 0 && has_settings_; });
+    if (Clock::now() < next_open_time_) {
+      condition_.wait_until(lock, next_open_time_);
+      continue;
+    }
     should_open_ = false;
     if (!settings_.provider.empty()) open_endpoint(lock);
   }
@@ -62,12 +74,14 @@ void RankFabric::run_thread() {
 void RankFabric::open_endpoint(Lock& lock) {
   const fabric::EndpointSettings settings = settings_;
   const bool is_first_time = !has_opened_;
+  const TimePoint start_time = Clock::now();
   is_changing_ = true;
   lock.unlock();
   try {
     if (is_first_time && takes_images_ && fabric::is_provider_library_loaded())
       throw_error(ErrorClass::kOther, "the program has loaded libfabric or librdmacm, which prevents images with it");
-    std::unique_ptr<fabric::Endpoint> endpoint = fabric::open_endpoint(settings);
+    std::unique_ptr<fabric::Endpoint> endpoint = fabric::open_checked_endpoint(settings);
+    last_heap_block_ = std::make_unique_for_overwrite<std::byte[]>(kLastHeapBlockSize);
     lock.lock();
     has_opened_ = true;
     streams_.attach_endpoint(std::move(endpoint));
@@ -75,6 +89,7 @@ void RankFabric::open_endpoint(Lock& lock) {
     if (!lock) lock.lock();
     on_error_(error.what());
   }
+  open_duration_ = Clock::now() - start_time;
   is_changing_ = false;
   condition_.notify_all();
 }
@@ -86,15 +101,24 @@ void RankFabric::close_endpoint(Lock lock) {
   std::unique_ptr<fabric::Endpoint> endpoint = streams_.detach_endpoint();
   should_open_ = is_changing_ = true;
   lock.unlock();
-  endpoint.reset();
+  if (endpoint) destroy_endpoint(std::move(endpoint));
   lock.lock();
   is_changing_ = false;
   condition_.notify_all();
 }
 
+// The provider's freed pools would be saved in the image. malloc_trim releases them unless they are at the end of the
+// thread's heap.
+void RankFabric::destroy_endpoint(std::unique_ptr<fabric::Endpoint> endpoint) {
+  endpoint.reset();
+  ::malloc_trim(0);
+  last_heap_block_.reset();
+}
+
 void RankFabric::resume() {
   const Lock lock(mutex_);
   --suspension_count_;
+  next_open_time_ = Clock::now() + std::min(kReopeningDelayFactor * open_duration_, kMaxReopeningDelay);
   condition_.notify_all();
 }
 

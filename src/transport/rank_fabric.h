@@ -34,6 +34,7 @@ class RankFabric {
   [[noreturn]] void run_thread();
   void open_endpoint(Lock& lock);
   void close_endpoint(Lock lock);
+  void destroy_endpoint(std::unique_ptr<fabric::Endpoint> endpoint);
   void resume();
   static void handle_exit();
 
@@ -47,6 +48,9 @@ class RankFabric {
   bool should_open_ = true;
   bool is_changing_ = false;  // while a thread opens or closes the endpoint, without the lock
   int suspension_count_ = 0;
+  Duration open_duration_{};
+  TimePoint next_open_time_;
+  std::unique_ptr<std::byte[]> last_heap_block_;  // follows the provider's pools; see destroy_endpoint
   bool has_opened_ = false;
   Renewal renewal_;
 };
