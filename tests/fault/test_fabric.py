@@ -206,6 +206,12 @@ def test_failed_peer_is_named(runner, tmp_path, fabric_events, signal_number):
     assert result.exit_status != 0 and "fatal error on rank 0: rank 1 failed" in result.stderr
 
 
+@pytest.mark.skipif(PROVIDER != "tcp", reason="the program injects the faults into sockets")
+def test_messages_arrive_in_order_through_resets_of_the_provider(runner):
+    result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, get_program_path("direct_links"), "stream", "reset")
+    assert (result.exit_status, result.stderr) == (0, "") and "fault_count=0" not in result.stdout
+
+
 def test_deadlock_is_reported(runner):
     result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, get_program_path("direct_links"), "deadlock")
     assert result.exit_status != 0 and "deadlock: rank 0 -> rank 1 -> rank 0" in result.stderr

@@ -71,8 +71,10 @@ def read_peak_memory_kib(pid):
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="the sanitizer keeps freed memory")
-@pytest.mark.usefixtures("each_network")
-def test_unflushed_accesses_to_a_paused_target_take_bounded_memory(runner, tmp_path):
+@pytest.mark.parametrize(("network", "fabric"), [("agent", "none"), ("direct", "none"), ("direct", "tcp")])
+def test_unflushed_accesses_to_a_paused_target_take_bounded_memory(runner, tmp_path, monkeypatch, network, fabric):
+    monkeypatch.setenv("LIBRA_NETWORK", network)
+    monkeypatch.setenv("LIBRA_FABRIC", fabric)
     job = start_scenario(runner, tmp_path, "flood", rank_count=6, node_count=3)
     job.wait_for_output("ready")
     agent_pid = job.find_rank(0).parent_pid
