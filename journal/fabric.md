@@ -43,8 +43,22 @@ A rank that stays on its host in a move is not saved, and keeps its endpoint.
 - Under software RoCE, ranks crashed in `fi_close` at a save, three times in two short jobs. `rxm_close_conn` of 1.17 closes the connection, then flushes its completions and reposts their buffers to it. Later
   versions flush first. With `FI_OFI_RXM_USE_SRX=1` the buffers go to a shared queue. The `tcp` provider has that by default, so only the guest showed it.
 - The first version opened the endpoint with the first link, in the background. A short job could end before that, so `MPI_Init` now waits for it.
-- The provider's freed pools stayed in the heap: an image of two small ranks had 42 MB instead of 13. With `malloc_trim` it has 12 to 26 MB. The rest is probably the top of a
-  thread's arena, which that call skips.
+- The provider's freed pools stayed in the heap: an image of two small ranks had 42 MB instead of 13. With `malloc_trim` it had 12 to 26 MB, since that call skips the end of a
+  thread's arena. With a block allocated behind the pools it has 12 to 13 MB.
+- `ofi_rxm` allocates 17 MB at its first send, which a test of the memory bound charged to the traffic. A rank now sends itself a packet when it opens the endpoint.
+- With images every 50 ms on a loaded machine, each freeze waited for the opening that the previous one had started, and some timed out. Hence the delay before reopening.
+
+## The fault tests over the `tcp` provider
+
+One run of 1,118 tests with `LIBRA_FABRIC=tcp LIBRA_NETWORK=direct`, eight at a time on four shared cores, before the last three changes above: 15 failed.
+
+| Tests | Cause | Afterwards |
+|---|---|---|
+| 2 on the size of images, 1 on the memory bound, 3 with a late freeze | the three findings above | pass |
+| 3 that corrupt a byte of any socket of the rank | the byte is in the provider's own header, and libfabric crashes. The rank fails; no wrong value is delivered | still fail; the manual says so |
+| 2 that count a rank's sockets | the provider has sockets of its own, and a fabric disables the joining of short messages | do not apply |
+| 1 with 24 ranks under 256 descriptors | every rank opens its socket to the link broker, which the budget now charges | still fails: the save needs more than the budget says |
+| 3 others: a recovery of 5.02 s against 5, a verdict that named one rank of two, an error of pytest's | probably the load | passed once more |
 
 ## Cost
 

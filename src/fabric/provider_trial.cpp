@@ -32,7 +32,8 @@ void send_packet_to_self(Endpoint& endpoint) {
   PacketCounter counter;
   bool has_sent = false;
   for (const TimePoint deadline = Clock::now() + kPacketTimeout; counter.packet_count == 0;) {
-    if (Clock::now() > deadline) throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive (see ulimit -l)");
+    if (Clock::now() > deadline)
+      throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive (see ulimit -l)");
     if (!has_sent) {
       const Endpoint::SendStatus status = endpoint.send_packet(*self, endpoint.get_send_buffer().size(), 0);
       if (status == Endpoint::SendStatus::kFailed) counter.handle_send_completion(0, false);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "agent/routing/host_fabric.h"
+
 namespace libra {
 namespace {
 
@@ -22,9 +24,10 @@ std::int64_t count_shared_descriptors(const JobDescription& job) {
 }
 
 // The output pipes and the control socket; the GroupKiller; the staging file, the state that the rank submits, and the
-// image socket.
+// image socket; the socket to the link broker, which with a fabric every rank opens.
 std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merged_output) {
-  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 3);
+  return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 3) +
+         (may_use_fabric(job) ? 1 : 0);
 }
 
 }  // namespace

@@ -32,6 +32,10 @@ bool has_matching_path(const char* pattern) {
   return has_match;
 }
 
+bool allows_fabric(const JobDescription& job) {
+  return job.fabric != kNoFabric && job.network_mode != NetworkMode::kAgent && job.placement.get_node_count() > 1;
+}
+
 std::vector<std::string> list_candidates(const std::string& option) {
   if (option != kAutomaticFabric) return {option};
   std::vector<std::string> names;
@@ -79,10 +83,11 @@ std::optional<std::string> run_trial(const fabric::EndpointSettings& settings, b
 
 }  // namespace
 
+bool may_use_fabric(const JobDescription& job) { return allows_fabric(job) && !list_candidates(job.fabric).empty(); }
+
 FabricChoice choose_fabric(const JobDescription& job, const Address& host_address,
                            const std::function<void()>& on_waiting) {
-  if (job.fabric == kNoFabric || job.network_mode == NetworkMode::kAgent || job.placement.get_node_count() == 1)
-    return {.obstacle = "its options rule libfabric out"};
+  if (!allows_fabric(job)) return {.obstacle = "its options rule libfabric out"};
   const bool takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication;
   FabricChoice choice{.obstacle = "it has no RDMA device"};
   for (const std::string& provider : list_candidates(job.fabric)) {
