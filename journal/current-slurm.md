@@ -16,7 +16,7 @@ The rate limit itself was not run: it exempts the user that the tests' Slurm run
 ## Left as they are
 
 An NFS 4 server keeps the state of a client that is cut off for its lease time, and the recovery waits. No client can shorten that, so the manual
-advises local disks. The warning that most disks stall is still printed then. `OverMemoryKill` sums resident sizes, which only the site can change.
+advises local disks. Neither has a test. The warning that most disks stall is still printed then. `OverMemoryKill` sums resident sizes, which only the site can change.
 
 ## Leftover slurmstepd
 

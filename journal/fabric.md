@@ -62,7 +62,16 @@ One run of 1,118 tests with `LIBRA_FABRIC=tcp LIBRA_NETWORK=direct`, eight at a 
 
 ## Cost
 
-MEASUREMENTS
+Two ranks on loopback, three alternating runs on four cores of a machine with a load of 400, so only the order of magnitude counts. The `tcp` provider says nothing about a real fabric.
+
+| | `--fabric none` | `--fabric tcp` |
+|---|---|---|
+| ping-pong, 8 B, µs | 388, 19, 13 | 470, 17, 16 |
+| ping-pong, 1 MiB, µs | 1,082, 481, 384 | 4,348, 1,167, 1,140 |
+| a later stall of `image_stall 105`, ms | 40, 48, 30 | 21, 43, 37 |
+| anonymous memory of a small rank, MB | 7 | 46 |
+
+Large messages are slower, probably because each packet of 16 KiB is a system call there. A job without a provider pays three `glob` calls per agent, and a null check per read and write of a link; that was not timed.
 
 ## Not done
 
