@@ -1,5 +1,6 @@
 """P4 and P5: every failure and deadlock is reported in time with the right ranks, and nothing else is."""
 
+import math
 import re
 
 from audit.faults import FAILURE_TIMEOUT_S, SILENCE_REPORT_LIMIT_S, Fault
@@ -16,8 +17,8 @@ def check_failures(evidence: Evidence, report: Report) -> None:
         for fault in evidence.list_faults_in(attempt):
             if fault.is_pause_longer_than(FAILURE_TIMEOUT_S) and fault not in causes:
                 report.counts["unreported pauses past the failure timeout"] += 1
-        later = [other for other in evidence.attempts if other.key > attempt.key and other.key[0] == attempt.key[0]]
-        if later and not causes and not is_planned_restart(evidence, attempt, later[0]):
+        next_attempt = find_next_attempt(evidence, attempt)
+        if next_attempt and not causes and not is_planned_restart(evidence, attempt, next_attempt):
             report.add_violation("P4", f"{attempt.key} was restarted without a failure")
         if attempt.list_records("deadlock") and not causes:
             check_deadlock(evidence, attempt, report)
@@ -29,11 +30,26 @@ def check_failures(evidence: Evidence, report: Report) -> None:
             check_report_time(evidence, attempt, rank, report)
 
 
+def find_next_attempt(evidence: Evidence, attempt: Attempt) -> Attempt | None:
+    later = [other for other in evidence.attempts if other.key > attempt.key and other.key[0] == attempt.key[0]]
+    return later[0] if later else None
+
+
 def is_planned_restart(evidence: Evidence, attempt: Attempt, next_attempt: Attempt) -> bool:
     """A job that runs on the survivors restarts to give ranks to a host that has returned, and says so."""
-    pattern = rf"stands by, so it takes ranks .*\n.*restarting the job \(restart {next_attempt.key.restart_count}\)"
+    pattern = r"stands by, so it takes ranks .*\n(.* failed before the job had stopped\n)?"
+    pattern += rf".*restarting the job \(restart {next_attempt.key.restart_count}\)"
     has_more_hosts = len(set(next_attempt.map_hosts().values())) > len(set(attempt.map_hosts().values()))
     return has_more_hosts and re.search(pattern, evidence.stderr) is not None
+
+
+def is_ended_by_planned_restart(evidence: Evidence, attempt: Attempt, rank: Rank, deadline: float) -> bool:
+    """Such a restart kills the ranks without an error, and may do so before that of a fault is due."""
+    next_attempt = find_next_attempt(evidence, attempt)
+    if next_attempt is None or not is_planned_restart(evidence, attempt, next_attempt):
+        return False
+    lines = [line for path, lines in evidence.outputs.items() if path.stem == f"output-{rank.index}" for line in lines]
+    return max((line.time for line in lines if line.key == attempt.key), default=math.inf) <= deadline
 
 
 def check_error(
@@ -101,7 +117,9 @@ def check_report_time(evidence: Evidence, attempt: Attempt, rank: Rank, report: 
     fault = min(failures, key=Fault.get_report_deadline)
     error = rank.log.get_error()
     if error is None:
-        if evidence.is_log_complete(rank) or not is_host_lost_later(evidence, rank, fault):
+        if is_ended_by_planned_restart(evidence, attempt, rank, fault.get_report_deadline()):
+            report.counts["ranks that a planned restart ended before their error"] += 1
+        elif evidence.is_log_complete(rank) or not is_host_lost_later(evidence, rank, fault):
             report.add_violation("P4", f"{rank} got no error after {fault}")
         return
     compute_ends = [record.time for record in rank.log.records["compute_end"]]
