@@ -104,11 +104,12 @@ class Events:
         self.log_event("the job steps again")
 
     def slow_host(self) -> None:
-        """Each busy session takes as much of the CPU as a host does, so these halve the speed of the hosts on it."""
+        """Each busy session takes as much of the CPU as a host does, whether the kernel shares it by session or not."""
         active_hosts = self.hosts.list_active_hosts()
         [host] = self.choose_hosts()
         neighbors = [other for other in active_hosts if self.hosts.get_cpu(other) == self.hosts.get_cpu(host)]
-        busy_jobs = [self.hosts.start_command(host, "sh", "-c", "while :; do :; done") for _ in neighbors]
+        script = "(while :; do :; done) & " * self.hosts.shape.ranks_per_node + "wait"
+        busy_jobs = [self.hosts.start_command(host, "sh", "-c", script) for _ in neighbors]
         self.slow_hosts.update(neighbors)
         self.log_event(f"hosts {neighbors} are slowed to half speed")
         # A spare that shares its CPU with nodes is not faster.

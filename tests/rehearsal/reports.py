@@ -9,6 +9,7 @@ ROUTINE_PATTERNS = (
     r"rolled back .*",
     r"restored .* from the checkpoint on .*",
     r"node \d+ moves from .*",
+    r"the ranks of this host and their output continue .*",
     r"this host has been drained, .*",
     r"stopped at image \d+",
     r"to resume, .*",
