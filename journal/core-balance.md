@@ -29,7 +29,7 @@ An earlier experiment, which called `sched_setaffinity` for one rank after the o
 It also leaves the rank running with a mask of one core, which its new threads and children would inherit.
 
 So the agent has one thread per core. Two of them meet, each having preempted its core's rank, and one moves both ranks, which are not running. If the second core does not arrive within 150 µs, nothing happens.
-On even cores that costs 0.3% with a working set in the first-level cache (0.603 s against 0.601). The cost for a model that lives in the second-level cache was not measured.
+On even cores that costs 0.3% with a working set in the first-level cache (0.603 s against 0.601).
 Linux 6.6 to 6.11 rarely lets a waking thread preempt, so there I expect most meetings to time out; that was not tried.
 
 A swap also exchanges the ranks' home cores, takes a lock per rank against `HomeCore`, and excludes a freeze, so no image holds a narrowed mask.
@@ -43,6 +43,17 @@ does not depend on the host's speed, and one window of 2 s decides. Step times o
 - With trials at intervals that only grew, swaps went on for 97% of a run whose cores had become even. A trial that wins is now repeated at once.
 
 Short steps get no swap and one sample every 97 ms. The small halo on 4 cores: 7.2, 7.2, 6.3, 7.4 µs with `off` and 6.8, 6.7, 6.8, 6.8 with `auto`.
+
+**The step.** On 32 real machines, two alternations of 15 steps gave 1.39 and 1.60 s with `off`, and 1.29 and 1.45 s with `auto`. `benchmarks/slow_hosts/measure_overhead.sh` ran 12 pairs of 8 s with 8 ranks
+on an otherwise idle virtual machine, whose cores were not even either. Mean step in ms:
+
+| Workload | `off` | `auto` | Worst pair |
+|---|---|---|---|
+| first-level cache | 2,027 | 1,889 | +7% |
+| second-level cache, 768 KiB | 1,939 | 1,697 | -2% |
+| memory | 1,196 | 1,117 | +12% |
+| half of the ranks have twice the work | 1,704 | 1,558 | -1% |
+| steps of 3 ms | 3.41 | 3.38 | +3% |
 
 **A narrowed mask can still be inherited.** I had assumed that nothing preempts the meeting threads. On four loaded cores under `rotate:2`, about 1% of new threads and children got a mask of one core.
 `MaskRepair` now notes each move that took over 30 µs, and at the next check widens the threads and children that are new and have exactly that core. Before, 23 of 23 such threads were still bound after 1.8 s, and now 0 of 15.

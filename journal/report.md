@@ -46,3 +46,10 @@ A step ends with a collective call. A rare long step, such as one with output, i
 
 A job on real machines reported -0.4 s of point-to-point time after two restores. The agent stopped the meters of killed ranks with a clock that stood still during a restart, whereas the ranks' clock counts that time.
 A restored rank now publishes its clock's offset, and the agent sets the time from which the meter counts. That is a field of its own, because a rank may be frozen in the middle of a change.
+
+## Checked against a run on 496 machines
+
+- The discarded time counted from a save's confirmation, although the state is that of its start, which a paced save precedes by a minute.
+- Five links of node 1 were called slow, with 50 ms. They carried only a heartbeat every 20 s, each of which had to wake its route. A link now needs a segment per second.
+- "Last in 6 steps: node 37" named the spare that the node had moved to, and the ranks' times included the first part of a move's pause.
+- A save's cost showed only as its stall. The report now compares the rate of one rank's MPI calls during saves with that between them. The sampled steps are too few for that, and the time before the first save would include the initialization.
