@@ -8,6 +8,8 @@
 namespace libra {
 namespace {
 
+constexpr Duration kRefusalWarningDelay = std::chrono::seconds(5);
+
 std::string format_loads(const RecentLoads& loads) {
   std::string text;
   for (const NodeShare& node : loads.busiest_nodes) text += format_text(" {}:{}", node.node_index, node.busy_percent);
@@ -68,6 +70,7 @@ void SlowHostService::start_measurement(const SpeedRequest& request) {
 void SlowHostService::check_loads(const RecentLoads& loads) {
   if (!node_ || is_move_pending_ || loads.node_counts.empty()) return;
   if (moves_.get_roster().epoch != policy_epoch_) adopt_roster(moves_.get_roster());
+  report_refusal();
   std::vector<HostId> spares;
   if (job_.slow_host_mode == SlowHostMode::kMove && !job_.checkpoint_directory.empty() && job_.max_restarts > 0 &&
       !moves_.is_busy())
@@ -114,7 +117,9 @@ void SlowHostService::request_speed(HostId host) const {
   handlers_.send_notice(recipient, SpeedRequest{handlers_.get_own_member(), max_rank_count_, is_spare});
 }
 
-void SlowHostService::request_moves(const std::vector<PlannedMove>& moves) {
+// The first host of a request may leave its checkpoint files behind, which helps the slowest one most.
+void SlowHostService::request_moves(std::vector<PlannedMove> moves) {
+  std::ranges::sort(moves, {}, [](const PlannedMove& move) { return move.source.relative_speed; });
   MoveRequest request{.reason = "--slow-hosts move"};
   for (const PlannedMove& move : moves) {
     record_event("move", format_text("{} {:.2f} {}", move.source.node_index, move.source.relative_speed, move.spare));
@@ -123,13 +128,22 @@ void SlowHostService::request_moves(const std::vector<PlannedMove>& moves) {
     if (node_) node_->on_slow_host(describe_host(move.source));
   }
   is_move_pending_ = true;
-  moves_.request_move(std::move(request), [this](const MoveResult& result) {
+  const int restart_count = moves_.get_roster().get_restart_count();
+  moves_.request_move(std::move(request), [this, restart_count](const MoveResult& result) {
     is_move_pending_ = false;
     if (result.has_succeeded) return;
     policy_.record_refusal(Clock::now());
-    if (std::exchange(last_refusal_, result.text) != result.text)
-      handlers_.print_diagnostic("warning: the job cannot leave its slow hosts: " + result.text);
+    pending_refusal_ = {result.text, restart_count, Clock::now() + kRefusalWarningDelay};
   });
+}
+
+// A move that the end or a restart of the job has prevented needs no warning.
+void SlowHostService::report_refusal() {
+  if (!pending_refusal_ || Clock::now() < pending_refusal_->warning_time) return;
+  const Refusal refusal = *std::exchange(pending_refusal_, std::nullopt);
+  if (refusal.restart_count == moves_.get_roster().get_restart_count() &&
+      std::exchange(last_refusal_, refusal.text) != refusal.text)
+    handlers_.print_diagnostic("warning: the job cannot leave its slow hosts: " + refusal.text);
 }
 
 SlowHostProfile SlowHostService::describe_host(const SlowHost& host) const {

@@ -37,11 +37,18 @@ class SlowHostService {
   void check_loads(const RecentLoads& loads);
 
  private:
+  struct Refusal {
+    std::string text;
+    int restart_count = 0;  // at the request
+    TimePoint warning_time;
+  };
+
   void start_measurement(const SpeedRequest& request);
   void record_event(const char* event, const std::string& value) const;
   void adopt_roster(const Roster& roster);
   void request_speed(HostId host) const;
-  void request_moves(const std::vector<PlannedMove>& moves);
+  void request_moves(std::vector<PlannedMove> moves);
+  void report_refusal();
   SlowHostProfile describe_host(const SlowHost& host) const;
 
   EventLoop& loop_;
@@ -54,6 +61,7 @@ class SlowHostService {
   std::map<HostId, int> node_indices_;
   int max_rank_count_ = 0;
   bool is_move_pending_ = false;
+  std::optional<Refusal> pending_refusal_;
   std::string last_refusal_;
   std::atomic<bool> is_measuring_ = false;
   std::jthread measurement_thread_;
