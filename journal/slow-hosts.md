@@ -28,7 +28,8 @@ The logarithm of the forecast's time on a host against that of the measurement, 
 | | the stencil, with samples clipped at 2.5 times the median (kept) | 0.96 | 1.01 | 7% |
 
 Where ranks outnumber cores, the first version counted stolen time twice, so a host at 65% was named with 43%. Three hosts were also named during an all-to-all, in which the kernel and the network's tunnel
-took their core. The agent's processor time now counts as the job's own, four times: during a save at full size the agent took 2.7 s and the kernel and network 7.6 s. That case has not been run again.
+took their core. The agent's processor time now counts as the job's own, and so does the host's time in the kernel, up to three times the agent's: during a save at full size they took 2.7 and 7.6 s.
+A fixed factor instead would hide a busy process beside a program that communicates much. That case has not been run again.
 
 ## The rule
 
@@ -77,6 +78,7 @@ On 32 machines and 4 spares the forecast's step was 0.94 s from step 40 on, agai
 | A better choice of hosts | On A, the best fixed 32 of 36 hosts, known in advance, give 1.08 s against 1.55 s for all. 8 spares would give 0.93 s, and 12 give 0.86 s |
 | Half of the ranks on a slow host | Four threads instead of eight ran 37% and 19% faster on the two slowest machines, and 12% on average. That does not pay for a second host |
 | No trial windows without core swaps | At most 1% |
+| Idle threads that keep the virtual cores from halting | The four most contended hosts lost less time to the hypervisor under MPICH, which polls: 1.17 against 1.36 times their processor time. On other machines, with little contention, alternating every 8 s gave 0.948 ± 0.021 s without such threads, 0.941 ± 0.014 with ones that yield, and 0.971 ± 0.028 with ones that sleep for 50 µs. The mean rank was 4% faster. Not kept, and still open for contended machines |
 | Measuring all hosts before the ranks start | Not built: it would add seconds to every job with spares. It would save the first move, which came after 18 s at twice the step and paused for 28 s, since its host sent only 26 MB/s |
 
 **Not covered.** A job of one node has nothing to compare with. A host whose memory bus is contended, but whose cores are not, looks fast. The policy does not know when the job will end, and its memory is lost if node 0 moves.

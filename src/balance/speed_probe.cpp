@@ -1,5 +1,7 @@
 #include "balance/speed_probe.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <future>
@@ -23,7 +25,7 @@ constexpr std::size_t kMinSampleCount = 5;
 // Above what a shared core costs.
 constexpr double kMaxTimePerMedian = 2.5;
 // On virtual machines, the kernel and a tunnel take three times as much processor time for a transfer as the agent.
-constexpr double kTrafficCostFactor = 4;
+constexpr double kMaxTrafficCostFactor = 3;
 
 // About 30 us of a stencil in the first-level cache, which is limited by the core's throughput as a model's loops are.
 void run_kernel() {
@@ -58,6 +60,7 @@ double compute_clipped_mean(std::vector<double> times_s) {
 
 struct CoreTicks {
   double busy_count = 0;
+  double kernel_count = 0;  // a part of busy_count
   double stolen_count = 0;
 };
 
@@ -72,6 +75,7 @@ CoreTicks read_core_ticks(const cpu_set_t& cores) {
     for (double& count : counts) words >> count;
     const auto [user, nice, system, idle, io_wait, interrupt, soft_interrupt, stolen] = counts;
     ticks.busy_count += user + nice + system + interrupt + soft_interrupt;
+    ticks.kernel_count += system + interrupt + soft_interrupt;
     ticks.stolen_count += stolen;
   }
   return ticks;
@@ -141,11 +145,19 @@ std::vector<ProcessorUse> subtract_times(const std::vector<ThreadTimes>& end, co
   return uses;
 }
 
-// The processor time of the agent, with an estimate of what its traffic has cost outside this process.
-double read_agent_time_s() {
-  const double probe_s = convert_to_seconds(read_processor_clock(CLOCK_THREAD_CPUTIME_ID).value_or(Duration()));
-  const double process_s = convert_to_seconds(read_processor_clock(CLOCK_PROCESS_CPUTIME_ID).value_or(Duration()));
-  return probe_s + kTrafficCostFactor * (process_s - probe_s);
+struct AgentTimes {
+  double process_s = convert_to_seconds(read_processor_clock(CLOCK_PROCESS_CPUTIME_ID).value_or(Duration()));
+  double probe_s = convert_to_seconds(read_processor_clock(CLOCK_THREAD_CPUTIME_ID).value_or(Duration()));
+};
+
+// Returns the processor time of the agent since `start`, with the part of the host's time in the kernel that its
+// traffic can explain.
+double compute_agent_time_s(const AgentTimes& start, double kernel_tick_count) {
+  const AgentTimes end;
+  const double process_s = end.process_s - start.process_s;
+  const double max_traffic_s = kMaxTrafficCostFactor * std::max(process_s - (end.probe_s - start.probe_s), 0.0);
+  const double kernel_s = kernel_tick_count / static_cast<double>(::sysconf(_SC_CLK_TCK));
+  return process_s + std::clamp(kernel_s - process_s, 0.0, max_traffic_s);
 }
 
 }  // namespace
@@ -162,7 +174,7 @@ SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::sto
   const int max_runnable_count = std::min(core_count, static_cast<int>(thread_ids.size()));
   const std::vector<ThreadTimes> start_times = read_all_times(thread_ids);
   const CoreTicks start_ticks = read_core_ticks(cores);
-  const double start_agent_time_s = read_agent_time_s();
+  const AgentTimes start_agent_times;
   DemandSampler demand(options, max_runnable_count);
   std::vector<double> kernel_times_s;
   for (const TimePoint end_time = Clock::now() + options.duration; Clock::now() < end_time;) {
@@ -173,8 +185,9 @@ SpeedFactors measure_host_speed(const SpeedProbeOptions& options, const std::sto
   }
   const double kernel_s = kernel_times_s.size() < kMinSampleCount ? 0 : compute_clipped_mean(std::move(kernel_times_s));
   if (kernel_s <= 0) return {};
-  const double agent_time_s = is_spare ? 0 : read_agent_time_s() - start_agent_time_s;
   const CoreTicks end_ticks = read_core_ticks(cores);
+  const double agent_time_s =
+      is_spare ? 0 : compute_agent_time_s(start_agent_times, end_ticks.kernel_count - start_ticks.kernel_count);
   const double busy_count = std::max(end_ticks.busy_count - start_ticks.busy_count, 1.0);
   const double granted_share = busy_count / (busy_count + end_ticks.stolen_count - start_ticks.stolen_count);
   const std::vector<ProcessorUse> uses = subtract_times(read_all_times(thread_ids), start_times);
