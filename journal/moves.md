@@ -64,10 +64,4 @@ answers a poll with that view. Repeating the real tests found a restorer whose e
 
 ## Next
 
-1. Keep the processes of the nodes that stay: give `Attempt` new links, storage and journal state around its `RankSupervisor`, and freeze without refusing sockets.
-2. A move waits for a save in progress. With 30 s of notice it should abandon that save, which needs capture files that storage is not reading.
-3. The pause of a model that changes all its pages is the transfer. Only running the new copy before its pages have arrived, or sending them over several hosts' links, can shorten it.
-4. Carry the files of `MPIX_Checkpoint_get_directory`. Their path names the attempt, and the recovery deletes it.
-5. Notice the loss of a new host from its refused connection, instead of after `--failure-timeout` with frozen ranks.
-6. Choose spares by `Member::fingerprint`, instead of learning of a mismatch from the first transfer.
-7. The simulation runs membership and storage, but not `MoveRounds` and `MoveLeader`, which need an event loop. Real processes test those.
+`move-pause.md` has the later work on this list. The simulation still runs membership and storage, but not `MoveRounds` and `MoveLeader`, which need an event loop. Real processes test those.

@@ -386,8 +386,8 @@ void Attempt::end_pause_phase(PausePhase phase) const {
 }
 
 void Attempt::update_move_storage_state() {
-  move_rounds_->set_storage_state(describe_move_storage(roster_.node_numbers[links_.node_index], journal_position_,
-                                                        checkpoint_.version, redundancy_));
+  move_rounds_->set_storage_state(
+      describe_move_storage(roster_.node_numbers[links_.node_index], journal_position_, checkpoint_, redundancy_));
 }
 
 // The next attempt may leave hosts out, so their files must be redundant first.

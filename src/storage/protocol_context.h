@@ -49,6 +49,7 @@ struct ProtocolContext {
   FileServer server;
   ShardFetcher fetcher;
   std::optional<CommitRecord> checkpoint;  // the latest one that is confirmed or resumed from
+  bool is_checkpoint_incomplete = false;   // after a move, the nodes cannot decode it
   int tolerated_loss_count = 0;            // the number of disks that it can lose now
   std::string recorded_archive_directory;  // the --archive-dir of node 0, which writes and removes seals
   std::optional<KeptCheckpoint> previous_checkpoint;

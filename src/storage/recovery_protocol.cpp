@@ -191,6 +191,13 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
     if (options_.epoch > 1) plan_.archives_to_unseal.insert(options_.archive_directory);
     return fetch_archived_shards(checkpoint, copies.list_lost_files(checkpoint));
   }
+  // The ranks of a move are in memory, and a refusal would lose them too.
+  if (options_.trusts_stored_files && checkpoint.is_image) {
+    context_.is_checkpoint_incomplete = true;
+    warnings_.push_back(format_text(
+        "warning: until the next image, {} needs the disks of the hosts that the job has left", checkpoint.describe()));
+    return write_commit_record(std::nullopt);
+  }
   if (copies.fetch_failure) {
     const std::string text =
         format_text("cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",

@@ -139,6 +139,7 @@ void SaveProtocol::confirm_save() {
     context_.evictable_versions = {context_.previous_checkpoint->version};
   context_.checkpoint = std::move(record_);
   context_.has_misplaced_files = false;
+  context_.is_checkpoint_incomplete = false;
   needs_void_range_ = false;
   context_.tolerated_loss_count = options_.get_layout().get_loss_count();
   context_.store.get_cache().confirmed_version = version;

@@ -53,6 +53,7 @@ class StorageNode {
   const std::optional<CommitRecord>& get_checkpoint() const { return context_.checkpoint; }
   // False if the checkpoint has another rank count than this job.
   bool is_rank_count_compatible() const;
+  bool is_checkpoint_incomplete() const { return context_.is_checkpoint_incomplete; }
   int get_tolerated_loss_count() const { return context_.tolerated_loss_count; }
   const SaveVote& get_save_vote() const { return save_.get_vote(); }
   // See SaveProtocol.

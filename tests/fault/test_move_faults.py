@@ -2,6 +2,7 @@
 
 import filecmp
 import signal
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -127,6 +128,35 @@ def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
     job.finish([2, 4, 5, 6])
     check_rank_files(job.directory / "work", job.read_stdout())
     assert job.read_stdout().count("started\n") == 1
+
+
+@pytest.mark.parametrize("has_rank_failure", [False, True])
+def test_ranks_move_first_if_the_checkpoint_files_would_take_too_long(job, disk_faults, has_rank_failure):
+    job_id = job.start_model(3, 3, "large", options=("--checkpoint-redundancy", 0))
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    disk_faults.delay_calls("write", "disk*/incoming-*", 1000)
+    disk_faults.hang_calls("write", "disk*/attempt-2/shard*")
+    drain = start_drain(job.runner, job_id, "node-0", "node-1", "node-2")
+    wait_until(lambda: len({line.split("/incoming-")[0] for line in disk_faults.list_injections()}) == 3, "3 transfers")
+    time.sleep(4)  # The old hosts measure the rate for 3 s.
+    disk_faults.write_rules(disk_faults.rules[1:])
+    job.wait_for_output("image 1 needs the disks of the hosts that the job has left")
+    job.wait_for_steps()
+    assert drain.process.poll() is None and all(job.jobs[host].process.poll() is None for host in range(3))
+    if has_rank_failure:
+        job.kill_rank_on(3)
+    disk_faults.clear_rules()
+    if has_rank_failure:
+        job.wait_for_output("resuming from image")
+    else:
+        assert drain.wait().exit_status == 0
+        for host in range(3):
+            assert job.jobs[host].process.wait(60) == 75
+            job.erase_disk(host)
+        job.kill_rank_on(3)
+        job.wait_for_output("resuming from image 2")
+    job.finish([3, 4, 5])
+    check_rank_files(job.directory / "work", job.read_stdout())
 
 
 def test_host_that_returns_gets_its_node_back(job):

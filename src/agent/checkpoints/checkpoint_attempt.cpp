@@ -261,7 +261,8 @@ void CheckpointAttempt::handle_image_stored() {
 }
 
 void CheckpointAttempt::report_redundancy() const {
-  handlers_.on_redundancy_changed({node_.get_tolerated_loss_count(), node_.is_repairing()});
+  handlers_.on_redundancy_changed(
+      {node_.get_tolerated_loss_count(), node_.is_repairing(), node_.is_checkpoint_incomplete()});
 }
 
 std::optional<CheckpointSummary> CheckpointAttempt::summarize_checkpoint() const {

@@ -31,6 +31,7 @@ struct AttemptPreparation {
 struct RedundancyStatus {
   int tolerated_loss_count = 0;  // of disks, by the last checkpoint
   bool is_repairing = false;
+  bool is_incomplete = false;  // after a move, the nodes cannot decode the checkpoint
 };
 
 // A save or a repair, which moves about as many bytes as this node's shards have.

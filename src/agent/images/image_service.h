@@ -50,6 +50,8 @@ class ImageService final : private FreezeHost {
   StopReadiness get_stop_readiness() const;
   // As `libra stop`.
   void request_stop();
+  // As `libra save`.
+  void request_image() { protocol_.send_request(ImageRequest::kSave); }
   // Takes no further image.
   void stop();
   std::vector<int> list_linked_nodes() const { return links_.list_linked_nodes(); }

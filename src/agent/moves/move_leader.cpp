@@ -28,6 +28,7 @@ MoveLeader::MoveLeader(Dependencies dependencies)
 void MoveLeader::handle_ranks_running() {
   are_ranks_running_ = true;
   if (context_.roster.move) release_hosts(*context_.roster.move);
+  if (dependencies_.storage.redundancy.is_incomplete) dependencies_.images.request_image();
   const bool has_shared_host = context_.segments.get_nodes().front().get_configuration().placement.get_node_count() >
                                std::ssize(context_.roster.nodes);
   const bool has_vacancy = std::ssize(context_.roster.nodes) < context_.job.placement.get_node_count();
@@ -62,7 +63,8 @@ void MoveLeader::handle_request(const RequestNotice& notice) {
     return service_.send_notice(notice.sender, ResultNotice{notice.id, refusals_[notice.id]});
   const bool is_move_in_progress = phase_ == Phase::kCommitted || (context_.roster.move && !are_ranks_running_);
   if (is_move_in_progress || notice.epoch > context_.roster.epoch) return;
-  if (is_fulfilled(notice)) return are_ranks_running_ ? confirm_request(notice) : void();
+  const bool are_old_disks_needed = notice.request.is_drain && dependencies_.storage.redundancy.is_incomplete;
+  if (is_fulfilled(notice)) return are_ranks_running_ && !are_old_disks_needed ? confirm_request(notice) : void();
   if (notice.epoch < context_.roster.epoch) return;
   if (is_stopped_ || (!are_ranks_running_ && context_.roster.epoch > 1))
     return service_.send_notice(notice.sender, ResultNotice{notice.id, {false, "the job is ending or restarting"}});
@@ -168,18 +170,30 @@ void MoveLeader::start_round(bool is_handover) {
   phase_ = Phase::kWaiting;
   if (const std::optional<FreezeObjection> objection = dependencies_.find_local_objection())
     return handle_objection(*objection);
+  if (const std::optional<FreezeObjection> objection = find_storage_objection()) return handle_objection(*objection);
   phase_ = is_handover ? Phase::kHandingOver : Phase::kPreparing;
   dependencies_.start_round({*move_, is_handover, select_optional_senders()});
 }
 
+// The next attempt repeats a repair, so a drain need not wait for it.
+std::optional<FreezeObjection> MoveLeader::find_storage_objection() const {
+  const RedundancyStatus& redundancy = dependencies_.storage.redundancy;
+  if (batch_.front().request.is_drain) return std::nullopt;
+  if (redundancy.is_incomplete) return FreezeObjection{Kind::kUnsupported, "the last drain still needs an image"};
+  if (redundancy.is_repairing) return FreezeObjection{Kind::kBusy, "the checkpoint is being repaired"};
+  return std::nullopt;
+}
+
 // A host that becomes a spare keeps its files within reach. The next attempt rebuilds them from the fragments, and
-// would wait for the repair too if no redundancy were left.
+// would wait for the repair too if no redundancy were left. A drained host may be gone soon, so its ranks come first,
+// and it stays for as long as it can if the job needs a new image to do without its files.
 std::set<std::uint64_t> MoveLeader::select_optional_senders() const {
+  const MoveStorageState& storage = dependencies_.storage;
   const MoveRequest& request = batch_.front().request;
   std::set<std::uint64_t> senders;
+  if (request.is_drain) return storage.is_image ? move_->drained_incarnations : senders;
   for (const HostMove& host : request.hosts) {
-    if (!request.is_drain && std::ssize(senders) + 1 < dependencies_.storage.tolerated_loss_count)
-      senders.insert(host.source.incarnation);
+    if (std::ssize(senders) + 1 < storage.redundancy.tolerated_loss_count) senders.insert(host.source.incarnation);
   }
   return senders;
 }

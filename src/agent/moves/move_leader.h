@@ -56,6 +56,7 @@ class MoveLeader final : private MoveService::Leader {
   void exclude_incompatible_standbys(const MoveRequest& request);
   void start_round(bool is_handover);
   std::set<std::uint64_t> select_optional_senders() const;
+  std::optional<FreezeObjection> find_storage_objection() const;
   void commit_move();
   void handle_objection(const FreezeObjection& objection);
   void shorten_save();

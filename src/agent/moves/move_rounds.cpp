@@ -13,6 +13,7 @@ constexpr std::uint64_t kMinAheadByteCount = 64 * kMiB;
 // Between the two copies that show which pages change.
 constexpr Duration kMinScanInterval = std::chrono::seconds(1);
 constexpr Duration kMaxScanInterval = std::chrono::seconds(4);
+constexpr Duration kMaxDrainScanInterval = std::chrono::seconds(3);
 constexpr Duration kScanPollInterval = std::chrono::milliseconds(200);
 // Shares of the ranks' pages. Above the first, sending the others ahead delays the move for longer than it saves.
 constexpr double kMaxChangingShare = 0.7;
@@ -100,9 +101,7 @@ void MoveRounds::handle_decision(const std::optional<FreezeObjection>& objection
 
 std::optional<FreezeObjection> MoveRounds::find_objection(CapturePurpose purpose) const {
   if (is_stopped_) return FreezeObjection{Kind::kEnding, "the job is ending or restarting"};
-  if (auto objection = dependencies_.images.find_move_objection(purpose)) return objection;
-  if (storage_state_.is_repairing) return FreezeObjection{Kind::kBusy, "the checkpoint is being repaired"};
-  return std::nullopt;
+  return dependencies_.images.find_move_objection(purpose);
 }
 
 void MoveRounds::select_routes() {
@@ -168,6 +167,11 @@ void MoveRounds::plan_ahead_pass(std::uint64_t byte_count) {
 // A slow host takes seconds for a timestep. Pages that it has not reached yet would be sent twice.
 void MoveRounds::start_ahead_pass_after_step() {
   const double unreached_share = changing_share_.value_or(0) - scan_sample_->measure_changed_share().value_or(1);
+  // Sending ahead shortens the pause, but delays its end, which a host with a notice of shutdown cannot afford.
+  if (!step_.move.drained_incarnations.empty() && Clock::now() > capture_time_ + kMaxDrainScanInterval) {
+    open_task_count_ = 1;
+    return finish_task();
+  }
   if (unreached_share > kMaxUnreachedShare && Clock::now() < capture_time_ + kMaxScanInterval)
     return ahead_timer_.start_after(kScanPollInterval);
   start_capture(TransferPass::kAhead);

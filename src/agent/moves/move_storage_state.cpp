@@ -5,14 +5,16 @@
 namespace libra {
 
 // The records come first, so that an interrupted copy looks like a disk that has lost files.
-MoveStorageState describe_move_storage(int node_number, const JournalPosition& position, storage::Version version,
+MoveStorageState describe_move_storage(int node_number, const JournalPosition& position,
+                                       const CheckpointSummary& checkpoint,
                                        const std::optional<RedundancyStatus>& redundancy) {
   using storage::join_path;
+  const storage::Version version = checkpoint.version;
   MoveStorageState state{position.generation,
                          storage::get_generation(version),
                          {},
-                         redundancy && redundancy->is_repairing,
-                         redundancy ? redundancy->tolerated_loss_count : 0};
+                         checkpoint.image_nodes.has_value(),
+                         redundancy.value_or(RedundancyStatus())};
   const std::string node_path = storage::format_node_name(node_number);
   const std::string series_path = join_path(node_path, storage::format_series_name(position.series));
   state.attempt_path = join_path(series_path, storage::format_attempt_name(position.generation));

@@ -2,6 +2,7 @@
 
 #include "agent/checkpoints/storage_events.h"
 #include "agent/output/journal_position.h"
+#include "membership/job.h"
 
 namespace libra {
 
@@ -10,15 +11,15 @@ struct MoveStorageState {
   std::uint32_t generation = 0;               // of this attempt
   std::uint32_t checkpoint_generation = 0;    // 0 without a checkpoint
   std::vector<std::string> checkpoint_paths;  // as in TransferSender::Options
-  bool is_repairing = false;
-  int tolerated_loss_count = 0;
+  bool is_image = false;                      // that checkpoint
+  RedundancyStatus redundancy;
   // Both are below --checkpoint-dir.
   std::string attempt_path;
   std::string program_files_path;
 };
 
-// `version` is that of the last checkpoint, or 0.
-MoveStorageState describe_move_storage(int node_number, const JournalPosition& position, storage::Version version,
+MoveStorageState describe_move_storage(int node_number, const JournalPosition& position,
+                                       const CheckpointSummary& checkpoint,
                                        const std::optional<RedundancyStatus>& redundancy);
 
 }  // namespace libra

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kChunkSize = 64 * PageHistory::kPageSize;
 // The slowest lane delays the end of a transfer by the time for this much.
 constexpr std::uint64_t kWindowSize = 2 * kMiB;
+constexpr std::uint64_t kTotalWindowSize = kMaxTransferLaneCount * kWindowSize;
 constexpr Duration kRateMeasurementTime = std::chrono::seconds(3);
 // About twice the time for which rebuilding a node's files prolongs the pause.
 constexpr double kMaxOptionalTransferTimeS = 10;
@@ -36,8 +37,9 @@ bool ChunkQueue::is_optional(const FileRange& chunk) const {
 
 void ChunkQueue::omit_files_if_slow() {
   const Duration elapsed_time = Clock::now() - start_time_;
-  const double bytes_per_second = static_cast<double>(taken_optional_byte_count_) / convert_to_seconds(elapsed_time);
-  if (elapsed_time < kRateMeasurementTime ||
+  const double arrived_byte_count = static_cast<double>(taken_optional_byte_count_) - kTotalWindowSize;
+  const double bytes_per_second = arrived_byte_count / convert_to_seconds(elapsed_time);
+  if (elapsed_time < kRateMeasurementTime || remaining_optional_byte_count_ < kTotalWindowSize / 2 ||
       static_cast<double>(remaining_optional_byte_count_) <= bytes_per_second * kMaxOptionalTransferTimeS)
     return;
   std::erase_if(next_chunks_, std::bind_front(&ChunkQueue::is_optional, this));

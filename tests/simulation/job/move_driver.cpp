@@ -54,6 +54,7 @@ SimulatedNode* MoveDriver::find_leader() const {
 
 void MoveDriver::start_move() {
   SimulatedNode* leader = find_leader();
+  if (leader != nullptr && !leader->get_storage().is_checkpoint_incomplete()) dismiss_drained_hosts();
   const std::optional<Move> move = leader != nullptr ? plan_move(*leader) : std::nullopt;
   if (!move) return schedule_move();
   --remaining_count_;
@@ -82,6 +83,8 @@ std::optional<Move> MoveDriver::plan_move(SimulatedNode& leader) {
   if (const auto& checkpoint = leader.get_storage().get_checkpoint(); checkpoint && checkpoint->is_image)
     conditions.logical_nodes = Placement(checkpoint->mapping_rank_counts);
   std::optional<Move> move;
+  if (!request.is_drain && (leader.get_storage().is_repairing() || leader.get_storage().is_checkpoint_incomplete()))
+    return move;
   leader.get_agent().post_event([&](Membership& membership) {
     for (const Member& standby : membership.list_standbys()) {
       if (find_reachable_agent(standby, leader.get_agent().host) != nullptr)
@@ -97,8 +100,10 @@ bool MoveDriver::copy_checkpoint_files(SimulatedNode& leader, const Move& move) 
   const Roster next = membership::apply_host_change(roster, move.change, leader.get_agent().options.placement);
   if (job_.disks.is_shared() || !leader.get_storage().get_checkpoint()) return true;
   // As in MoveLeader::select_optional_senders.
-  const bool may_omit_files = move.drained_incarnations.empty() && random_.draw_chance(0.3);
-  int omission_count = may_omit_files ? leader.get_storage().get_tolerated_loss_count() - 1 : 0;
+  int omission_count = leader.get_storage().get_tolerated_loss_count() - 1;
+  if (!move.drained_incarnations.empty())
+    omission_count = leader.get_storage().get_checkpoint()->is_image ? static_cast<int>(roster.nodes.size()) : 0;
+  if (random_.draw_chance(0.7)) omission_count = 0;
   return !storage::capture_failure([&] {
     for (const auto& [index, node] : leader.get_peers()) {
       if (std::ranges::count(next.nodes, roster.nodes[index]) > 0) continue;
@@ -150,10 +155,19 @@ void MoveDriver::handle_rank_start(const SimulatedNode& node) {
     ++coverage_["move to survivors"];
   if (move.change.vacant_node_numbers.size() < move.reversal.vacant_node_numbers.size())
     ++coverage_["move from survivors"];
+  if (node.get_storage().is_checkpoint_incomplete()) ++coverage_["incomplete checkpoint"];
   for (const auto& [number, member] : move.reversal.replacements) {
-    if (move.drained_incarnations.contains(member.incarnation)) {
-      if (SimulatedAgent* agent = find_reachable_agent(member, parse_host(member.address))) agent->kill();
-    }
+    if (move.drained_incarnations.contains(member.incarnation)) drained_hosts_.push_back(member);
+  }
+  if (!node.get_storage().is_checkpoint_incomplete()) dismiss_drained_hosts();
+}
+
+// A host that has been recalled for its files stays.
+void MoveDriver::dismiss_drained_hosts() {
+  for (const Member& member : std::exchange(drained_hosts_, {})) {
+    SimulatedAgent* agent = find_reachable_agent(member, parse_host(member.address));
+    const SimulatedNode* node = agent != nullptr ? job_.find_node(*agent) : nullptr;
+    if (agent != nullptr && (node == nullptr || node->get_record().has_ended)) agent->kill();
   }
 }
 

@@ -23,12 +23,14 @@ class MoveDriver {
   bool copy_checkpoint_files(SimulatedNode& leader, const Move& move);
   void finish_transfer(SimulatedNode& leader, Move move, bool has_copied);
   void handle_rank_start(const SimulatedNode& node);
+  void dismiss_drained_hosts();
   SimulatedAgent* find_reachable_agent(const Member& member, int source_host) const;
 
   SimulatedJob& job_;
   Scheduler& random_;
   Coverage& coverage_;
   int remaining_count_;
+  std::vector<Member> drained_hosts_;  // that wait for an image
   FreezeHandler on_freeze_;
   std::map<std::uint64_t, const SimulatedNode*> leaders_;  // by move id
   std::map<std::uint64_t, std::uint64_t> started_epochs_;  // likewise

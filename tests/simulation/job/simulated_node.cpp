@@ -47,7 +47,7 @@ void SimulatedNode::start_ranks() {
 bool SimulatedNode::has_finished() const { return save_count_ == job_.config.save_count && !node_.is_repairing(); }
 
 bool SimulatedNode::can_freeze() const {
-  return is_active() && !agent_.is_paused() && agent_.can_ranks_run() && !is_saving_ && !node_.is_repairing();
+  return is_active() && !agent_.is_paused() && agent_.can_ranks_run() && !is_saving_;
 }
 
 Phase SimulatedNode::get_phase() const {

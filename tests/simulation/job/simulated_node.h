@@ -27,6 +27,7 @@ class SimulatedNode final : storage::Network, storage::Scheduler {
   AttemptRecord& get_record() const { return agent_.attempts[attempt_index_]; }
   const std::map<int, SimulatedNode*>& get_peers() const { return peers_; }
   storage::StorageNode& get_storage() { return node_; }
+  const storage::StorageNode& get_storage() const { return node_; }
   // Whether its ranks run, and storage is idle.
   bool can_freeze() const;
 
