@@ -56,6 +56,14 @@ The agent now keeps the checksums of about 256 pages of its running ranks from 1
 On one-core machines with 640 MB per node, eight hosts left 52 s after SIGTERM: 38 s for a repair, the checkpoint files and the useless pages, and 14 s of pause. Now a drain waits for neither an image nor a repair, and gives up the files if they
 would take over 13 s. This was not measured again on real machines.
 
+Before that last change, on 27 machines of eight cores and 9 spares whose network then carried 130 MB/s into a machine:
+
+| Drain | Returned after | Pause |
+|---|---|---|
+| one host | 14.2 s | 4.1 s |
+| eight hosts, during a save | 31.0 s | 9.0 s |
+| four hosts, without spares | 64 s | A survivor's disk of 8 GiB filled up, and the job restarted. A move checks no disk space; that is open |
+
 Giving up the files of more hosts than the code tolerates leaves an image that the nodes cannot decode. Refusing that attempt would lose the ranks too, so it continues, takes an image at once, and keeps the drained hosts until then, as long as they live.
 Always moving the ranks first would put every drain through that state, so it is only the fallback.
 
