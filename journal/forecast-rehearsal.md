@@ -26,13 +26,7 @@ with a load average of 100 to 440, so the times are upper bounds. Each figure is
 | A restart between a move and the next image renamed all 206 history files of two moved nodes to `NAME.replaced-1`, with a line each, and wrote them again. Most were closed before the image | No loss. A known issue |
 | An image has about 1 MB per rank beyond the model's state. With 4 MB per rank, two checkpoints took 3.3 GB per host of four | Fits 8 GiB from 10 nodes, but two nodes on one host do not |
 | No freeze of 128 ranks on one core reached its limit of 5 s. The steps that held one took up to 12 s | |
-
-## The default interval misses the target
-
-The schedule takes the stall plus half of the storing time as an image's cost, about 25 s in a run on 32 machines, although a paced save mostly waits. With `--node-mtbf` 150 that gives about 1,600 s on 256 nodes,
-and the target's two rollbacks discard about as much. That default expects 0.4 losses per run, and the target has three.
-
-With a true delay of c per image and an interval T, six hours gain 21,600 c / T + T seconds, which is least at T = sqrt(21,600 c). So 600 s needs c of at most 4.2 s and T = 300 s, before any recovery or move. This is computed, not measured.
+| The default interval between images cannot meet the target of 600 s | Open; see `image-interval.md` |
 
 ## The audit of images
 
@@ -46,3 +40,5 @@ A restored rank has the environment and the open log of its first start, so logs
 
 A slow host is a delay in the workload that follows the host's name. Busy processes on one CPU were tried first: beside four other jobs the host was not named in 90 s, and it was not shown to be slower than the others.
 Disks of 320 MB filled up under images, so these jobs have 2 GB.
+
+The first whole run after the history files had moved to tmpfs stopped reporting at its fifteenth job: a copy of a disk followed the journal's symbolic link, which exists only in the hosts' mount namespace. The copies now keep links, and such an error fails only its job.

@@ -23,3 +23,10 @@ Node 0 uses its own stall. It includes the wait for every node's freeze, but not
 underestimates the stall. Their size still shows in the storing time.
 
 The cost is not kept across a restart, so each attempt takes its first image after 60 s. That also bounds the loss if failures cluster.
+
+## The default interval misses the target
+
+The schedule takes the stall plus half of the storing time as an image's cost, about 25 s in a run on 32 machines, although a paced save mostly waits. With `--node-mtbf` 150 that gives about 1,600 s on 256 nodes,
+and the target's two rollbacks discard about as much. That default expects 0.4 losses per run, and the target has three.
+
+With a true delay of c per image and an interval T, six hours gain 21,600 c / T + T seconds, which is least at T = sqrt(21,600 c). So 600 s needs c of at most 4.2 s and T = 300 s, before any recovery or move. This is computed, not measured.

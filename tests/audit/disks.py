@@ -98,7 +98,7 @@ class Disks:
         shutil.rmtree(self.get_snapshot_path(host), ignore_errors=True)
         # The agent deletes old checkpoints during the copy.
         with contextlib.suppress(shutil.Error):
-            shutil.copytree(self.get_local_path(host), self.get_snapshot_path(host))
+            shutil.copytree(self.get_local_path(host), self.get_snapshot_path(host), symlinks=True)
 
     def damage_disk(self, host: int, damage: str, generator: random.Random) -> None:
         """`damage` is intact or one of DAMAGE_KINDS; old needs a snapshot."""
@@ -106,7 +106,7 @@ class Disks:
         if damage in ("empty", "old"):
             shutil.rmtree(path)
         if damage == "old":
-            shutil.copytree(self.get_snapshot_path(host), path)
+            shutil.copytree(self.get_snapshot_path(host), path, symlinks=True)
         if damage == "corrupt":
             probability = generator.choice([0.3, 1])
             for file_path in sorted(filter(Path.is_file, path.rglob("*"))):
@@ -118,7 +118,7 @@ class Disks:
         """Damages the disks for the duration of the body."""
         paths = [self.get_local_path(host) for host in hosts]
         for host, path in zip(hosts, paths, strict=True):
-            shutil.copytree(path, path.with_name("original"))
+            shutil.copytree(path, path.with_name("original"), symlinks=True)
             self.damage_disk(host, damage, generator)
         yield
         for path in paths:

@@ -96,7 +96,8 @@ def audit_job(options: JobOptions, seed: int) -> Report:
             else:
                 run_scenarios(injector, names, report)
             check_remains(cluster)
-        except AssertionError as error:
+        # An exception that left this function would discard the reports of all later jobs.
+        except (AssertionError, OSError) as error:
             report.add_violation("job", f"{injector.scenario_name or 'start'}: {error}")
             # Otherwise the last hosts to be killed would report the first.
             send_signal(cluster.list_pids(cluster.jobs), signal.SIGSTOP)

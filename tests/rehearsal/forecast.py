@@ -60,10 +60,11 @@ def run_reference(runner: JobRunner, directory: Path, shape: Shape, step_count: 
     return result.stdout, set(list_digests(directory))
 
 
-def compare_output(expected: str, actual: str) -> list[str]:
+def compare_output(expected: str, actual: str, last_step: int) -> list[str]:
     """Lines may repeat, and their times differ."""
     pattern = re.compile(r"^(?:step \d+ peak \S+|checksum \w+)", re.MULTILINE)
     expected_lines, actual_lines = set(pattern.findall(expected)), set(pattern.findall(actual))
+    actual_lines -= {line for line in actual_lines if line.startswith("step") and int(line.split()[1]) > last_step}
     return [
         *(f"stdout lacks {line!r}" for line in sorted(expected_lines - actual_lines)),
         *(f"stdout has {line!r}" for line in sorted(actual_lines - expected_lines)),
@@ -78,9 +79,11 @@ def rehearse_forecast(runner: JobRunner, directory: Path, shape: Shape, names: l
     finally:
         (directory / "stdout.txt").write_text(hosts.read_stdout())
         (directory / "stderr.txt").write_text(hosts.read_stderr())
-    stdout, expected = run_reference(runner, directory / "undisturbed", shape, max(hosts.list_steps()))
+    # A restart may have discarded later steps.
+    last_step = int(re.findall(r"^step (\d+) .*\nchecksum ", hosts.read_stdout(), re.MULTILINE)[0])
+    stdout, expected = run_reference(runner, directory / "undisturbed", shape, last_step)
     actual = {file for host in hosts.list_remaining_hosts() for file in list_digests(hosts.get_run_directory(host))}
     # Hosts that share a CPU slow each other.
     slow_hosts = events.slow_hosts if hosts.has_own_cpus() else set(range(hosts.host_count))
     false_reports = find_false_reports(hosts.read_stderr(), events.lost_hosts, slow_hosts)
-    return compare_output(stdout, hosts.read_stdout()) + compare_digests(expected, actual) + false_reports
+    return compare_output(stdout, hosts.read_stdout(), last_step) + compare_digests(expected, actual) + false_reports
