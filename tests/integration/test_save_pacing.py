@@ -39,11 +39,8 @@ def test_node_that_has_had_idle_time_waits_for_more_until_the_deadline(runner, t
 
 def test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost(runner, tmp_path):
     directory = tmp_path / "checkpoints"
-    program = (get_program_path("busy_save"), directory, 17 * 2**20)
-    # Rank 0 is outside MPI for 8 s, while the others wait for it.
-    result = runner.run_mpiexec(
-        *("--virtual-nodes", 10, "--checkpoint-dir", directory), *("-n", 1, *program, 8, ":", "-n", 9, *program, 0)
-    )
+    options = ("-n", 10, "--virtual-nodes", 10, "--checkpoint-dir", directory)
+    result = runner.run_mpiexec(*options, get_program_path("busy_holder"), directory, 17 * 2**20)
     assert (result.exit_status, result.stderr) == (0, "")
     assert [len(list(directory.glob(f"node-{index}/*/*/fragment-*"))) for index in range(10)] == [0] + [9] * 9
     for index in (0, 4):
