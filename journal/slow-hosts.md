@@ -67,11 +67,12 @@ Pauses of 3 to 7 s between the spares' measurements changed nothing, and were le
 | 8 ranks, a quota of half a core on the host of node 0 | 17, 45 | 17, 107 |
 | 128 ranks, a busy process | 21, 23, 19 | 36, 45, 35 |
 | 128 ranks, a quota | 16, 21 | 32, 43 |
-| one rank, steps of 5 ms, a quota | 42, never | 42, never |
-| the spare is as slow | 31, and a disturbed run | never |
-| even; fixed imbalance, twice; drifting imbalance; all nodes slow | never | never |
+| one rank, steps of 5 ms, a quota | 42, never, 117 | 42, never, never |
+| 128 ranks, steps of 0.34 s that are mostly the reduction, a busy process | 54 | never |
+| the spare is as slow | 31, 36 | never |
+| even; fixed imbalance, twice; drifting imbalance, twice; all nodes slow | never | never |
 
-In the run of 107 s, other load took 20 to 50% of all hosts. In the one with short steps that named nothing, the quota left the host 65% of the time that it asked for, and the others got 80%.
+In the run of 107 s, other load took 20 to 50% of all hosts. In the three with short steps and no move, the fault lengthened the step by only 36, 11 and 5%: a host that mostly waits for messages needs little more than half of its core. They were not repeated on an idle machine.
 Two more runs moved a node unexpectedly, and rightly: in one a core computed at 60% of the others' speed without any fault, and in the other foreign load took 92% of one.
 
 Three faults showed only here:
