@@ -68,4 +68,4 @@ Real machines are those of `large-gathers.md`, **measured before its changes** u
 | gatherv, s | 9.2 to 12.1 | | 1.9 to 2.7 | **4.8** | a rendezvous per block of 4 KiB, since bundled |
 | split; Cartesian reorder, s | 1.6, 2.3; 5.6, 7.9 | | | | 128 ranks take turns on one core |
 | crash of all ranks, s until restored | 10.8 | | | met | no host was named |
-| 131,072 ranks through a lost node | | | | **open** | on 130,944 ranks the deadlock survey took gigabytes in some agents |
+| 131,072 ranks through a lost node | | | | **open** | on 130,944 ranks the deadlock survey exhausted the memory of some agents (`bug-survey-of-reordered-communicator.md`); not run since that fix |
