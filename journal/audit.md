@@ -313,3 +313,13 @@ All three were faults of the audit. A reviewer who had not written the correctio
 Open: the workload does not check the result of its first `MPI_Irecv`, and `check_deadlock` ignores other errors of ranks outside the cycle.
 
 The exhaustive lost-disk tests (79 cases) passed on the same product, with no hang.
+
+## With images and moves
+
+The audit has 106 scenarios; `forecast-rehearsal.md` has the design of the new ones. At 6b94951 the seeds 1 to 94 ran with `--scenario-count 1`, seven at once on four CPUs at a load average of 230 to 440.
+Seed 90 was cut short, and 91 of the other 93 passed. The summary was lost to the first failure below, so the verdicts were read from the directories that remained. The default of five scenarios per job was not run.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 15, `lose_both_disks` | an exception in the audit | Its copy of a disk followed a dangling link. It passes with the fix |
+| 41, `fill_disk` | errors 15.5 s after the disk was filled, against a limit of 15 s | The next save began after 14.6 s, and the errors came 0.9 s later. The audit counts from the fault, not from the first write that meets it. Not changed, and not repeated |

@@ -2,10 +2,10 @@
 
 **Rule.** A fault test's limits, timing, workload and seed must not change to make it pass. A wrong test may be replaced only by one as strict.
 
-**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from bcbfa53 to 1fd8b12, except the replay tool of slow hosts, and the three edits that
+**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from bcbfa53 to 7ce2722, except the replay tool of slow hosts, and the three edits that
 `changed-tests-after-44a6757.md` left unchecked. It ran none of the old tests, so the verdicts are model-labelled and rest on reading. Pure additions are omitted. The changes to the audit are its own, and are listed apart.
 
-**Result.** No fault test has a longer timeout, fewer seeds or a smaller workload since bcbfa53. One has a new exemption. Two of the three earlier edits lose a check.
+**Result.** No fault test has a longer timeout, fewer seeds or a smaller workload since bcbfa53. One has a new exemption, and one injects a fault later. Two of the three earlier edits lose a check.
 
 ## The three earlier edits
 
@@ -20,6 +20,7 @@
 | Test | Change | Verdict |
 |---|---|---|
 | `ReferenceModel`, for all job simulations | The new obstacle `no node of the accepted move` excuses a job that ends when every new host of an accepted move is dead | Narrow, and the resume is checked. It replaces a wider exemption of `SeededMoves`, so that test is stricter overall. But a job with a quorum and its files ends there, so `docs/moves.md` or the known issues should say so |
+| `MoveDriver`, for `SeededMoves` | A drain may omit an image's files, and a drained host is then killed only once the checkpoint is decodable without it | **Weaker timing.** A provider takes the host when its notice ends, not when the job dismisses it. No seeded job loses all drained hosts while the checkpoint needs their disks, and then fails. Fix: sometimes kill them at the ranks' start, and require either success or the named refusal |
 
 ## Changed by the design
 
@@ -46,6 +47,8 @@
 | `RankRanges.HoldExactlyTheRanksOfASet` | Now `RankSet.HoldsExactlyItsRanks` | The same trials, and an encoding |
 | `SeededImageJobs.ContinueWheneverTheyCan` | Drops an unused counter | `SurviveFaultsWhileAResumeSplitsANode` requires the event |
 | `test_save_stays_off_a_busy_core_and_is_still_confirmed` | Shares a function with a new test | The same bound |
+| `test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost` | Its busy rank waits for the senders instead of for 8 s | The same assertions, after a failure in CI whose cause was not traced |
+| `ReadsFormatVersionFour`; `fragment_test.cpp`; `test_unflushed_accesses_to_a_paused_target_...` | The old body field by field; uncompressed blocks too; libfabric too | Stricter |
 | Storage simulations | Several threads per node; random loads | The same seeds and checks, with other interleavings |
 
 ## Changes to the audit, not checked independently
