@@ -62,4 +62,5 @@ On 496 virtual machines the first image of an attempt stalled the job for about 
 The rule for memory is the one for keeping an image's pages, with a margin. Each move starts an attempt, so a host whose ranks stay now keeps its files; otherwise every move would make the next image a first one everywhere.
 
 `image_stall 105` with 2 ranks on 4 cores of a heavily loaded machine, alternately. A first image after 2 s, before the allocation begins, stalled them for 59, 328 and 77 ms. One after 7 s took 38, 39 and 43 ms,
-or 2.4 to 3.0 times a `memcpy`; the second images of those six runs took 22 to 42 ms. So the first image now costs about as much as the others, but the target of 2 is not shown on a quiet machine.
+or 2.4 to 3.0 times a `memcpy`; the second images of those six runs took 22 to 42 ms.
+With 8 ranks on a quiet 32-core EPYC, a first image after 5 s took 59.6, 57.6 and 54.3 ms: 1.95, 2.08 and 1.72 times a `memcpy`, beside 1.94, 1.77 and 1.58 for the second.

@@ -118,4 +118,6 @@ That is about 12 s for the stall and 17 s for the transfer, far from the replay.
 | A machine that was slow for 21 s gave up waiting, although it had had idle time before and would again | Only a node without long waits in the last minutes gives up |
 | The first image allocated its memory during the stall | See `image-stall.md` |
 
+These four changes have not yet run on real machines, so the 5 s are not shown.
+
 A program without idle time gains nothing from pacing. See `save-pipeline.md` for that.

@@ -61,6 +61,7 @@ A quiet AMD EPYC of 32 cores, random data, three alternating runs:
 | a step before; during the save, ms | 0.15; 1.2 and 0.17; 1.9 | 0.15; 3.6, 0.15; 3.8 and 0.18; 5.6 |
 
 The first run of one thread was disturbed, and has no figure for the short steps. The disk took 6.7 GB per save, at about 1 GB/s in five runs of six, so it hides the gain.
+Two nodes of 128 ranks and 6.6 GB, in memory, confirmed their first save after 10.2, 3.9 and 3.1 s with lanes, at 11.3, 3.5 and 3.1 ns per byte. The first run was the machine's first use of that memory. One thread was not timed there.
 
 **The processor time per byte rose by half.** I did not profile that; sixteen threads share the memory and the kernel's allocator. With one thread, a profile of ten nodes had 36% in writes to the page cache,
 19% in reads of the staging files, 26% in the sockets, 8% in checksums, and 10% in compression and parity. So what stands in the way is the kernel's copies: `O_DIRECT`, and huge pages for the staging files, are next.
