@@ -209,7 +209,9 @@ def test_move_goes_to_another_spare_when_the_new_host_exits(job, disk_faults):
     host = 2 if "/disk2/" in disk_faults.list_injections()[0] else 3
     job.kill_hosts(host)
     disk_faults.clear_rules()
-    assert drain.wait().exit_status == 0
+    drain.wait()  # It may have asked the agent that has been killed.
+    assert job.jobs[1].process.wait(60) == 75
+    assert "node 1 moves from" in job.jobs[5 - host].read_stderr()
     job.finish([0, 5 - host])
     check_no_step_repeats(job.read_stdout(), job.read_stderr())
 

@@ -88,7 +88,7 @@ def test_ranks_that_stay_keep_their_processes_and_sockets(image_job, wrapper):
     wait_until(
         lambda: image_job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0, "an image"
     )
-    os.kill(min(list_pids(3)), signal.SIGKILL)
+    image_job.kill_rank(3)
     image_job.job.wait_for_output("resuming from image 1")
     assert image_job.finish().stdout.count("started\n") == 1
 
