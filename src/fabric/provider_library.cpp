@@ -72,6 +72,8 @@ bool is_provider_library_loaded() {
   return find_loaded_library(kFabricLibraryName) || find_loaded_library(kConnectionLibraryName);
 }
 
+void keep_provider_library_loaded() { ::dlopen(kFabricLibraryName, RTLD_NOW | RTLD_NOLOAD); }
+
 ProviderLibrary::ProviderLibrary() : handle_(::dlopen(kFabricLibraryName, RTLD_NOW)) {
   if (handle_ == nullptr) throw_error(ErrorClass::kOther, "{}", ::dlerror());
 }

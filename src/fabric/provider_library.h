@@ -10,6 +10,9 @@ void set_provider_variables();
 // Whether something else in the process has loaded the libraries, which then cannot be unloaded.
 bool is_provider_library_loaded();
 
+// For a process that exits: a leak checker would report the static data of an unloaded library.
+void keep_provider_library_loaded();
+
 class ProviderLibrary {
  public:
   // Throws an Error with the loader's message.

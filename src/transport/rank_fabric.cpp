@@ -126,6 +126,7 @@ void RankFabric::resume() {
 // lock, which then keeps the others out.
 void RankFabric::handle_exit() {
   if (exiting_fabric == nullptr) return;
+  fabric::keep_provider_library_loaded();
   RecursiveMutex& mutex = exiting_fabric->mutex_;
   for (const TimePoint deadline = Clock::now() + kExitLockTimeout; !mutex.is_held() && Clock::now() < deadline;) {
     if (Lock lock(mutex, std::try_to_lock); lock) return exiting_fabric->close_endpoint(std::move(lock));

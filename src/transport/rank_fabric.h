@@ -1,7 +1,7 @@
 // The life of a rank's libfabric endpoint (journal/fabric.md).
 //
 // A provider's descriptors, threads and device memory cannot be saved. So the endpoint is closed and libfabric is
-// unloaded before each image, and before the process exits. A thread opens the next one, with the settings of the
+// unloaded before each image. A thread opens the next one, with the settings of the
 // present host, while the links use TCP.
 #pragma once
 
