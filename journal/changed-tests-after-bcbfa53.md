@@ -57,3 +57,4 @@
 |---|---|
 | `fill_disk*` without a spare leaves the other disks 8 node states free | From 18 the survivors replace the disk, so the expected failed saves never came. The checks are unchanged, and the new `survive_full_disk` requires the replacement |
 | A rank needs no error if an announced planned restart has ended it before that error was due | A crash came 67 ms before such a restart. The job named the rank, and the others were killed without an error, as documented |
+| The rehearsal requires that the ranks have left a drained host in 30 s, no longer that its agent has exited | The agent may now wait for the next image. A restart after the host's removal is still an unexpected report |

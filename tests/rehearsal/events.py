@@ -96,10 +96,13 @@ class Events:
             exiting=hosts,
         )
         statuses = [process.poll() for process in processes]
+        occupied_hosts = sorted(set(hosts) & set(self.hosts.list_active_hosts()))
         self.log_event(f"they are taken away, with exit statuses {statuses}")
         for host in hosts:
             self.hosts.remove_host(host)
-        assert statuses == [STOPPED_STATUS] * count, f"the drained hosts {hosts} have the exit statuses {statuses}"
+        assert not occupied_hosts, f"the hosts {occupied_hosts} still had ranks at the end of their notice"
+        # An agent that has sent no checkpoint files waits for the next image.
+        assert set(statuses) <= {STOPPED_STATUS, None}, f"the drained hosts {hosts} have the exit statuses {statuses}"
         self.hosts.wait_for_steps(2)
         self.log_event("the job steps again")
 

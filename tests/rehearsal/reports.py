@@ -10,6 +10,7 @@ ROUTINE_PATTERNS = (
     r"restored .* from the checkpoint on .*",
     r"node \d+ moves from .*",
     r"the ranks of this host and their output continue .*",
+    r"(?:warning: )?until the next image, .*",
     r"this host has been drained, .*",
     r"stopped at image \d+",
     r"to resume, .*",
