@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "datatype/block_copy.h"
 #include "io/block_message.h"
 #include "io/message_tags.h"
 #include "p2p/engine.h"
@@ -65,36 +64,6 @@ class Inbox {
   std::deque<Message> messages_;
 };
 
-// Returns false while `job` runs. A finished one is recorded and reset.
-bool try_finish_job(Transfer& transfer, std::shared_ptr<const IoJob>& job) {
-  if (job && !job->is_done()) return false;
-  if (job) transfer.record_error(std::exchange(job, nullptr)->get_error());
-  return true;
-}
-
-void write_covered_ranges(const SystemFile& file, std::int64_t window_offset, std::byte* data,
-                          const CoverageMap& coverage) {
-  ByteRange hull;
-  std::int64_t range_count = 0;
-  coverage.visit_ranges([&](ByteRange range) {
-    if (range_count++ == 0) hull.offset = range.offset;
-    hull.size = range.offset + range.size - hull.offset;
-  });
-  if (range_count == 1) return file.write(window_offset + hull.offset, ByteView(data + hull.offset, hull.size));
-  const auto store = [&](std::byte* base) {
-    coverage.visit_ranges([&](ByteRange range) {
-      copy_block<Direction::kUnpack>(offset_address(base, window_offset + range.offset), data + range.offset,
-                                     range.size);
-    });
-  };
-  if (file.should_store(range_count, hull.size) &&
-      file.try_store({window_offset + hull.offset, hull.size}, data[hull.offset + hull.size - 1], store)) {
-    return;
-  }
-  coverage.visit_ranges(
-      [&](ByteRange range) { file.write(window_offset + range.offset, ByteView(data + range.offset, range.size)); });
-}
-
 // Another core has written it, and it is too short for the hardware prefetcher.
 void prefetch_message(ByteView message) {
   constexpr std::size_t kMaxPrefetchedSize = 2 * kKiB;
@@ -105,40 +74,24 @@ void prefetch_message(ByteView message) {
 
 class WriteAggregator final : public TransferPhase {
  public:
-  WriteAggregator(Transfer& transfer, const WindowBatch& batch)
-      : transfer_(transfer), batch_(batch), inbox_(*transfer.communicator, batch) {
+  WriteAggregator(Transfer& transfer, const WindowBatch& batch, WindowWriter& writer, bool is_last_batch)
+      : transfer_(transfer),
+        batch_(batch),
+        writer_(writer),
+        is_last_batch_(is_last_batch),
+        inbox_(*transfer.communicator, batch) {
     find_next_window();
   }
 
   bool advance() override {
-    bool has_progress = false;
-    for (std::optional<Window>& window : windows_) {
-      has_progress |= window && window->job && try_finish_job(transfer_, window->job);
-    }
-    for (int count = 0; count < kMaxMessagesPerAdvance && try_fill_window(); ++count) has_progress = true;
-    return has_progress;
+    int count = 0;
+    while (count < kMaxMessagesPerAdvance && try_fill_window()) ++count;
+    return count > 0;
   }
 
-  bool is_done() const override {
-    return window_index_ == batch_.get_window_count() &&
-           std::ranges::none_of(windows_, [](const auto& window) { return window && window->job; });
-  }
+  bool is_done() const override { return window_index_ == batch_.get_window_count(); }
 
  private:
-  struct Window {
-    explicit Window(std::int64_t size) : data(size), coverage(size) {}
-
-    void scatter_messages(MutableByteView messages) {
-      while (!messages.empty()) {
-        messages = messages.subspan(BlockMessage(messages.data()).scatter_data(data.get_data(), coverage));
-      }
-    }
-
-    IoBuffer data;
-    CoverageMap coverage;
-    std::shared_ptr<const IoJob> job;
-  };
-
   void find_next_window() {
     const int world_rank = transfer_.communicator->get_engine().get_rank();
     while (++window_index_ < batch_.get_window_count()) {
@@ -152,41 +105,29 @@ class WriteAggregator final : public TransferPhase {
   // Takes the staged messages, or else one that has arrived.
   bool try_fill_window() {
     const Inbox::Message* message = inbox_.find_message();
-    if (staged_messages_.empty() && message == nullptr) return false;
-    std::optional<Window>& window = windows_[open_slot_];
-    if (!window) window.emplace(batch_.window_size);
-    if (window->job) return false;
+    if ((staged_messages_.empty() && message == nullptr) || !writer_.try_open_window()) return false;
     if (staged_messages_.empty()) {
-      window->scatter_messages(
-          {message->contents.get_data(), std::size_t(message->receive->get_completion().byte_count)});
+      const auto size = static_cast<std::size_t>(message->receive->get_completion().byte_count);
+      writer_.scatter_messages({message->contents.get_data(), size});
       inbox_.pop_message();
       --missing_message_count_;
     }
     for (; !staged_messages_.empty(); staged_messages_ = staged_messages_.subspan(1)) {
       if (staged_messages_.size() > 1) prefetch_message(staged_messages_[1]);
-      window->scatter_messages(staged_messages_.front());
+      writer_.scatter_messages(staged_messages_.front());
     }
     if (missing_message_count_ > 0) return true;
-    write_window(*window, batch_.get_window_offset(window_index_));
+    const std::int64_t window_offset = batch_.get_window_offset(window_index_);
     find_next_window();
+    writer_.write_window(window_offset, is_done() && !is_last_batch_ ? JobThread::kIoThread : transfer_.job_thread);
     return true;
-  }
-
-  void write_window(Window& window, std::int64_t window_offset) {
-    if (transfer_.error) return;
-    const SystemFile& file = *transfer_.file;
-    window.job = IoJob::start(transfer_.communicator->get_engine(), transfer_.job_thread, [&, window_offset] {
-      write_covered_ranges(file, window_offset, window.data.get_data(), window.coverage);
-      window.coverage.clear();
-    });
-    if (!window.job->is_done()) open_slot_ = 1 - open_slot_;
   }
 
   Transfer& transfer_;
   const WindowBatch& batch_;
+  WindowWriter& writer_;
+  const bool is_last_batch_;
   Inbox inbox_;
-  std::array<std::optional<Window>, 2> windows_;
-  int open_slot_ = 0;
   int window_index_ = -1;
   // Of that window, and still to be scattered.
   std::span<const MutableByteView> staged_messages_;
@@ -220,7 +161,7 @@ class ReadAggregator final : public TransferPhase {
 
   bool try_serve_message() {
     const Inbox::Message* message = inbox_.find_message();
-    if (message == nullptr || replies_.size() == kMaxMessageCount || !try_finish_job(transfer_, job_)) return false;
+    if (message == nullptr || replies_.size() == kMaxMessageCount || !transfer_.try_finish_job(job_)) return false;
     const BlockMessage blocks(message->contents.get_data());
     if (try_extend_loaded_range(blocks.get_hull(), batch_.get_window_offset(message->window_index))) return true;
     Reply& reply = replies_.emplace_back(Reply{IoBuffer(kMaxMessageSize)});
@@ -274,8 +215,12 @@ class ReadAggregator final : public TransferPhase {
 
 }  // namespace
 
-std::unique_ptr<TransferPhase> create_aggregator(Transfer& transfer, const WindowBatch& batch) {
-  if (transfer.is_write()) return std::make_unique<WriteAggregator>(transfer, batch);
+std::unique_ptr<TransferPhase> create_write_aggregator(Transfer& transfer, const WindowBatch& batch,
+                                                       WindowWriter& writer, bool is_last_batch) {
+  return std::make_unique<WriteAggregator>(transfer, batch, writer, is_last_batch);
+}
+
+std::unique_ptr<TransferPhase> create_read_aggregator(Transfer& transfer, const WindowBatch& batch) {
   return std::make_unique<ReadAggregator>(transfer, batch);
 }
 

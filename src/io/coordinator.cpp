@@ -9,6 +9,7 @@
 #include "construction/agreement.h"
 #include "io/background_tasks.h"
 #include "io/message_tags.h"
+#include "p2p/progress_request.h"
 
 namespace libra::io {
 namespace {
@@ -127,7 +128,8 @@ class CoordinatorService final : public Task {
 // The service answers whatever its rank does, so the wait for it is no edge of the wait-for graph.
 class ServiceCall final : public Task {
  public:
-  ServiceCall(Engine& engine, int world_rank, const ServiceRequest& request) : request_(request) {
+  ServiceCall(Engine& engine, int world_rank, const ServiceRequest& request)
+ : request_(request), requester_(engine.get_packet_hub(), engine.get_packet_hub().peers.get_peer(world_rank)) {
     static int call_count = 0;
     request_.reply_tag = kFirstCoordinatorReplyTag + call_count;
     call_count = (call_count + 1) % kTagsPerRange;
@@ -139,12 +141,13 @@ class ServiceCall final : public Task {
   std::int64_t get_result() const { return result_; }
 
   bool advance() override {
-    if (send_->is_complete() && receive_->is_complete()) mark_complete();
+    send_->is_complete() && receive_->is_complete() ? mark_complete() : requester_.request_if_due();
     return is_complete();
   }
 
  private:
   ServiceRequest request_;
+  ProgressRequester requester_;
   std::int64_t result_ = 0;
   Ref<Request> receive_;
   Ref<Request> send_;

@@ -22,6 +22,8 @@ struct Transfer {
   }
   // For a read that has met the end of the file at `end_position`.
   void record_end(std::int64_t end_position) { byte_count = std::min(byte_count, end_position - position); }
+  // Returns false while `job` runs. A finished one is recorded and reset.
+  bool try_finish_job(std::shared_ptr<const IoJob>& job);
   // Reads or writes everything in the calling thread; see direct_access.h.
   void access_directly();
 

@@ -84,8 +84,7 @@ bool TransferTask::advance() {
 bool TransferTask::advance_step() {
   bool has_progress = false;
   if (awaited_request_) {
-    auto* const task = dynamic_cast<Task*>(awaited_request_.get());
-    has_progress = task != nullptr && !task->is_complete() && task->advance();
+    has_progress = !awaited_request_->is_complete() && awaited_task_ != nullptr && awaited_task_->advance();
     if (!awaited_request_->is_complete()) return has_progress;
     if (const std::optional<Error>& error = awaited_request_->get_completion().error) throw Error(*error);
     awaited_request_ = {};
@@ -119,6 +118,7 @@ void TransferTask::collect_pending_operations(std::vector<PendingOperation>& ope
 
 TransferTask::Suspension TransferTask::wait_for_request(Ref<Request> request) {
   awaited_request_ = std::move(request);
+  awaited_task_ = dynamic_cast<Task*>(awaited_request_.get());
   return {{}, *this};
 }
 
@@ -133,17 +133,17 @@ Routine TransferTask::run_independent() {
 
 Routine TransferTask::run_collective() {
   Communicator& communicator = *transfer_.communicator;
-  StreamRange remaining_range = transfer_.get_range();
+  const StreamRange range = transfer_.get_range();
   const HintSwitch mode = transfer_.is_write() ? transfer_.hints.collective_writes : transfer_.hints.collective_reads;
   Summary summary;
   summary.is_read = !transfer_.is_write();
   summary.is_write = transfer_.is_write();
   summary.needs_aggregation = mode == HintSwitch::kEnable || is_fragmented(transfer_);
-  summary.forbids_aggregation = mode == HintSwitch::kDisable || !transfer_.view->is_ordered(remaining_range);
+  summary.forbids_aggregation = mode == HintSwitch::kDisable || !transfer_.view->is_ordered(range);
   summary.window_size = select_window_size(communicator, *transfer_.file, transfer_.hints, transfer_.kind);
   summary.aggregator_count = select_aggregator_count(communicator, transfer_.hints);
   if (transfer_.is_write()) vote_on_staging(summary);
-  co_await reduce_summary(summary, remaining_range);
+  co_await reduce_summary(summary, range);
   if (summary.is_read != 0 && summary.is_write != 0) {
     transfer_.error =
         Error(ErrorClass::kNotSame,
@@ -151,11 +151,14 @@ Routine TransferTask::run_collective() {
     co_return;
   }
   const bool is_aggregated = summary.needs_aggregation != 0 && summary.forbids_aggregation == 0;
-  if (summary.end > 0 && summary.error_vote == 0 && !is_aggregated) {
-    co_await run_independent();
-    co_await reduce_summary(summary, {});
+  if (summary.end > 0 && summary.error_vote == 0) {
+    if (is_aggregated) {
+      co_await run_batches(summary);
+    } else {
+      co_await run_independent();
+    }
+    co_await reduce_errors(summary);
   }
-  while (summary.end > 0 && summary.error_vote == 0) co_await exchange_batch(summary, remaining_range);
   if (summary.error_vote == 0) co_return;
   ErrorRecord record(transfer_.error);
   co_await wait_for_request(start_error_broadcast(communicator, record, summary.error_vote));
@@ -174,6 +177,12 @@ Routine TransferTask::reduce_summary(Summary& summary, StreamRange remaining_ran
   co_await wait_for_request(start_maximum(*transfer_.communicator, std::as_writable_bytes(std::span(&summary, 1))));
 }
 
+Routine TransferTask::reduce_errors(Summary& summary) {
+  summary.error_vote = cast_error_vote(*transfer_.communicator, transfer_.error);
+  co_await wait_for_request(
+      start_maximum(*transfer_.communicator, std::as_writable_bytes(std::span(&summary.error_vote, 1))));
+}
+
 void TransferTask::vote_on_staging(Summary& summary) {
   Communicator& communicator = *transfer_.communicator;
   if (count_node_members(communicator) == 1) return;
@@ -187,15 +196,25 @@ void TransferTask::vote_on_staging(Summary& summary) {
   summary.needs_staging = stages_own_parts_;
 }
 
+Routine TransferTask::run_batches(Summary& summary) {
+  aggregators_ = list_aggregators(*transfer_.communicator, summary.aggregator_count);
+  if (transfer_.is_write()) writer_ = std::make_unique<WindowWriter>(transfer_, summary.window_size);
+  StreamRange remaining_range = transfer_.get_range();
+  while (summary.end > 0 && summary.error_vote == 0) co_await exchange_batch(summary, remaining_range);
+  if (!writer_) co_return;
+  phases_.push_back(std::move(writer_));
+  co_await wait_for_phases();
+}
+
 // With staging, the reduction that plans the next batch comes first. It also tells the collectors that the slabs of
 // this batch are complete, and the other ranks that those of the previous one are free.
 Routine TransferTask::exchange_batch(Summary& summary, StreamRange& remaining_range) {
   Communicator& communicator = *transfer_.communicator;
-  if (aggregators_.empty()) aggregators_ = list_aggregators(communicator, summary.aggregator_count);
   const bool uses_staging = summary.needs_staging != 0 && summary.forbids_staging == 0;
   WindowBatch& batch =
       batch_.emplace(*transfer_.view, remaining_range, summary.get_hull(),
                      uses_staging ? -summary.negated_staging_end : INT64_MAX, summary.window_size, aggregators_);
+  const bool is_last = summary.end <= batch.get_window_offset(batch.get_window_count());
   if (uses_staging) {
     if (staging_area_) staging_area_->stage_parts(transfer_, batch, stages_own_parts_);
     summary.has_messages = !batch.parts.empty() || !get_cached_plan(communicator).is_single_node();
@@ -212,9 +231,11 @@ Routine TransferTask::exchange_batch(Summary& summary, StreamRange& remaining_ra
     phases_.push_back(create_window_client(transfer_, batch));
     if (!batch.staged_messages.empty()) phases_.push_back(create_forwarder(transfer_, batch));
   }
-  phases_.push_back(create_aggregator(transfer_, batch));
+  phases_.push_back(writer_ ? create_write_aggregator(transfer_, batch, *writer_, is_last)
+                            : create_read_aggregator(transfer_, batch));
   co_await wait_for_phases();
-  if (!uses_staging || summary.end == 0) co_await reduce_summary(summary, remaining_range);
+  if (is_last) summary.end = 0;
+  if (!is_last && !uses_staging) co_await reduce_summary(summary, remaining_range);
 }
 
 }  // namespace libra::io

@@ -16,6 +16,7 @@
 #include "io/staging_area.h"
 #include "io/transfer.h"
 #include "io/window_batch.h"
+#include "io/window_writer.h"
 #include "p2p/request.h"
 
 namespace libra::io {
@@ -56,7 +57,9 @@ class TransferTask final : public Task {
   Routine run_independent();
   Routine run_collective();
   Routine reduce_summary(Summary& summary, StreamRange remaining_range);
+  Routine reduce_errors(Summary& summary);
   void vote_on_staging(Summary& summary);
+  Routine run_batches(Summary& summary);
   Routine exchange_batch(Summary& summary, StreamRange& remaining_range);
 
   Transfer transfer_;
@@ -69,9 +72,11 @@ class TransferTask final : public Task {
   std::vector<int> aggregators_;
   std::unique_ptr<StagingArea> staging_area_;  // null unless the node has other members
   bool stages_own_parts_ = false;
+  std::unique_ptr<WindowWriter> writer_;
   std::optional<WindowBatch> batch_;
   std::vector<std::unique_ptr<TransferPhase>> phases_;
   Ref<Request> awaited_request_;
+  Task* awaited_task_ = nullptr;  // the same object, if it is a task
   std::optional<Routine> routine_;
   std::coroutine_handle<> suspended_routine_;
 };

@@ -22,7 +22,6 @@ constexpr std::int64_t kMinRemoteWindowSize = 4 * kMiB;
 constexpr std::int64_t kMaxWindowSize = 16 * kMiB;
 constexpr std::int64_t kMinBatchSize = 4096;
 constexpr std::int64_t kMinRoundsPerBatch = 8;
-constexpr std::int64_t kMinRoundsPerStagedBatch = 2;
 
 }  // namespace
 
@@ -70,7 +69,7 @@ WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, Byt
       max_message_data_size(compute_max_message_data_size(view)),
       aggregators(aggregators) {
   const std::int64_t max_count =
-      std::clamp(preferred_end / window_size - first_window, kMinRoundsPerStagedBatch * std::ssize(aggregators),
+      std::clamp(preferred_end / window_size - first_window, std::ssize(aggregators),
                  std::max(kMinBatchSize, kMinRoundsPerBatch * std::ssize(aggregators)));
   message_counts.resize(std::min(max_count, (hull.offset + hull.size - 1) / window_size + 1 - first_window));
   while (remaining_range.size > 0) {
