@@ -59,4 +59,5 @@ One new test has an exemption that `docs/known-issues.md` should list. `SeededMo
 | Changed after this check, and not checked | `test_host_file_beyond_the_memory_limit_is_carried_and_stored_once` failed 8 of 12 runs under load, since its file grew with the duration of a save: the model now rewrites a ring of 32 MiB, and the test waits for the base. `test_tool_names_a_damaged_base_and_extracts_from_its_fragments` accepts a third checkpoint that a stop has not yet deleted. The audit's history files moved from the test's disk to tmpfs, after a recovery with them took 6.8 s at a load average of 170 |
 | The same test, **weakened** | Its image variant still failed 2 of 4 runs under load, because the last image was whole. It now requires only that one image shares the file, and a correct resume. The cause was later found (`unchanged-pages.md`), and the strict assertion is back |
 | `split node` under faults | Closed by `SeededImageJobs.SurviveFaultsWhileAResumeSplitsANode`, which aims one fault at the repair before the planned restart, its vote, or the attempt after it |
-| The size of `RandomAccessesMatchAModel`; the resume command after a failed move | **Open** |
+| The size of `RandomAccessesMatchAModel` | Restored in every build |
+| The resume command after a failed move | **Open** |
