@@ -18,7 +18,7 @@ keep one writer busy. `fallocate` first gave 10 to 15% more; it is not used, sin
 | Finding a window's bytes | binary search on the position, with the layout's seek | a flattened type |
 | Which bytes are covered | a bitmap | a byte count: an overlap and a hole cancel, and garbage fills the hole. A telescoping hash of the range ends would detect dense windows without a bitmap, but holes need the bitmap anyway |
 | Holes | stores through a mapping on ext4, XFS, tmpfs and overlay; elsewhere one write per range | read, modify and write: it loses the data of any other handle's concurrent write unless every write takes a lock |
-| Inside a node | messages | a shared window saves two copies, but each rank faults in every page that it touches: by estimate 8 s of processor time for 1,024 ranks and 32 MiB. Not built |
+| Inside a node | messages | a shared window saves two copies, but each rank faults in every page that it touches: by estimate 8 s of processor time for 1,024 ranks and 32 MiB. Not built. Writes now use [a slab per rank](staged-collective-writes.md) |
 | Nonblocking calls | the task polled under `BackgroundProgress`, and system calls on a second thread | the I/O thread using the program's buffer: the program may free it as soon as a wait returns a failure |
 | Shared pointer, atomic mode | requests to rank 0 | `fcntl` locks and a hidden file: not on every file system, and not in a process image |
 | NFS | `O_DIRECT` | a lock around each write. Neither was tried on a real server |
@@ -86,20 +86,23 @@ reduction would save one, but a rank could then overtake another's earlier indep
 
 ## Outside tests
 
+These ran on the code with [staged writes](staged-collective-writes.md), from Debian's source packages and mpi4py's repository. The runs with direct links preceded the last change, which moved an aggregator's last window to the I/O thread and shortened the batches.
+
 | Suite | Layouts | Result |
 |---|---|---|
-| MPICH `test/mpi/{io,errors/io,f77/io,f08/io}` and ROMIO's C tests | one node, two nodes | 106 of 109 |
-| HDF5 1.14.6 `testpar`, 6 ranks, express level 3 | one node; three nodes | 13 programs pass, among them `t_mpi`, `testphdf5`, `t_shapesame`, `t_filters_parallel` and `t_cache`; 11 of them were run on three nodes, and pass |
-| PnetCDF 1.14.1 | `make check`; `make ptest` on one node and on two | 101 of 101; 173 passes and no failure each |
-| netcdf-c 4.9.2: `run_par_test.sh` and `run_par_tests.sh` | one node, two nodes | 24 of 24 runs each |
-| mpi4py `test_io`, `test_file`, `test_errhandler` | 1 and 4 ranks, and 4 on two nodes | all but the six that need sessions |
+| MPICH 4.2.1 `test/mpi/{io,errors/io,f77/io,f08/io}` | one node; two through the agents | 78 of 80 each |
+| ROMIO's C tests | the same | 26 of 26 each |
+| HDF5 1.14.5 `testpar`, 6 ranks, express level 3 | one node; three nodes with direct links | 13 programs pass, among them `t_mpi`, `testphdf5`, `t_shapesame`, `t_filters_parallel` and `t_cache` |
+| PnetCDF 1.14.0 | `make check`; `make ptest` on one node and with direct links | 101 of 101; 174 passes and no failure each |
+| netcdf-c 4.9.3: `run_par_test.sh` and `run_par_tests.sh` | one node; two through the agents; direct links | both scripts pass |
+| mpi4py `test_io`, `test_file` and five for windows and handlers | 1 and 4 ranks on one node; 4 on two nodes with direct links | 329 tests; all but the six that need sessions |
 
 Exclusions:
 
 - `tst_fileview`: two of its checks expect an error for decreasing displacements in a read-only view. Libra reads such a view correctly.
-- `fstype_prefix` expects an error for the prefix of a driver that ROMIO was built without.
+- `fstype_prefix` (not rerun) expects an error for the prefix of a driver that ROMIO was built without.
 - `c2f2ciof90` does not compile: its C part uses an undeclared variable.
-- Not run from ROMIO: `syshints` (its system hints file), `large_array`, `perf` and `coll_perf`.
+- Not run from ROMIO: `syshints` (its system hints file), `large_array`, `large_file`, `perf` and `coll_perf`.
 - `t_cache_image` did not end within 120 s. HDF5 removes it from its own test list, and the cause was not examined.
 - `t_pflush1` exits without `MPI_Finalize` on purpose, so a slower rank's `MPI_File_close` can get the failure error. `t_pflush2` accepts its files.
 - Not run from HDF5: `t_bigio`, `t_2Gio` and the subfiling tests.
@@ -109,9 +112,7 @@ A file's error handler can change the returned code. A disordered view of a writ
 
 ## What to do next
 
-1. Run the `files` suite on an idle machine. For crowded hosts, let each rank pack its messages into a range of the node's memory file, as `window/node_memory.h` allocates them. The two
-   reductions of a batch already order the aggregators' reads, so no rank would wake for a message.
-2. On parallel file systems, offer read-modify-write for holes where it is safe: under `MPI_MODE_UNIQUE_OPEN` or a hint, with the range locks of rank 0.
-3. Combine a node's messages for one window. With 32,768 ranks and irregular pieces, each rank now sends about 512 bytes per window.
-4. Try a real NFS server and Lustre, and set Lustre's layout from `striping_factor`.
-5. Let only aggregators open the file under `romio_no_indep_rw`.
+1. On parallel file systems, offer read-modify-write for holes where it is safe: under `MPI_MODE_UNIQUE_OPEN` or a hint, with the range locks of rank 0.
+2. Try a real NFS server and Lustre, and set Lustre's layout from `striping_factor`.
+3. Let only aggregators open the file under `romio_no_indep_rw`.
+4. The open points of [staged writes](staged-collective-writes.md#what-stands-in-the-way).

@@ -43,15 +43,45 @@ Microseconds on 4 cores of a machine with a load average of 100 to 400, as the b
 
 Open MPI shares an allocated window among the ranks of a host even when told to use TCP, so the TCP cases use `MPI_Win_create`.
 
+### On an idle machine
+
+32 EPYC cores, in µs; before is one run, after the median of three, on different machines of one type.
+
+| Change | Case | Before | After | Best peer |
+|---|---|---|---|---|
+| an inlined path for one predefined type and a local member, which needs no check of the rank | put; get; accumulate; fetch and add | 0.057; 0.061; 0.084; 0.084 | 0.042; 0.032; 0.040; 0.038 | 0.028; 0.029; 0.035; 0.032 |
+| with it, one compare-and-swap for a free exclusive lock, and no fence after its release | lock, add, unlock | 0.095 | 0.061 | 0.043 |
+| a waiter spins before it registers | the same by 15 ranks | 21 | 18 | 14 |
+| no reply for a long put while one is outstanding | 64 puts of 4 KiB, created | 93 | 31 | 59 |
+| requests for progress | a get from a computing target: one node; TCP | up to 200,000 by design; not measured | 105; 611 | 18,000 (they wait for its next call) |
+
+The gain for 64 puts is uncertain: on a loaded machine both versions ranged from 17 to 108, with the cores' distance.
+
+**Requests for progress.** The origin decides, since only it knows that it waits for a passive target; a wake-up for each command would cost a halo of fences one in each step.
+The request to another node goes through the agents, because nothing reads a computing rank's direct links for up to 200 ms. It carries no data, so it needs no order and may be lost.
+
+**What stands in the way** of 1.2 times the best peer, in 9 of 66 cases:
+
+| Case | Ratio | Measurement |
+|---|---|---|
+| fences over TCP on 16 ranks, 8 B and 32 KiB | 3.7, 2.6 | one `MPI_Barrier` takes 185 to 215 µs there, and the two fences with their put 451 to 480 in the same jobs. So counting commands in the barrier would save a tenth; the barrier's exchange among 16 nodes is the cost |
+| put of 4 MiB over TCP; post and start with 32 KiB | 1.4, 1.4 | the link copies each packet to keep it until its acknowledgement, and checksums it. A get of that size, on the same path, takes 1,790 against 3,299. Sending in place was not built |
+| direct put of 8 B; lock, add and unlock | 1.5, 1.4 | 14 and 18 ns. The profile is flat, over the call guard, the handle table and the checks. On 4 loaded cores both were within 1.02 of Open MPI |
+| a first direct get after 2 ms of computation | 2.3 | 1.1 µs, in a mean of ten calls with cold caches |
+| a lock that 15 ranks contend for | 1.26 | 1.2 µs per hand-over against 0.95; not analysed further |
+| allocating and freeing a window on 16 ranks | 1.24 | 416 against 335 µs; a created window takes 12, so it is the mapping and its pages |
+
 ## Outside tests
 
 | Suite | Layouts | Result |
 |---|---|---|
-| MPICH `test/mpi/{rma,errors/rma,threads/rma,f77/rma,f08/rma}` | one node; two through the agents; a node per rank with direct links | 231 of 231 cases |
-| mpi4py `test_rma`, `test_rma_nb`, `test_win`, `test_attributes`, `test_errhandler`, `test_exceptions` and five more | 1 and 4 ranks, and 4 on two nodes | 540 tests; all but the six that need sessions |
+| MPICH 4.2.1 `test/mpi/{rma,errors/rma,threads/rma,f77/rma,f08/rma}`, with the datatype pools | one node; direct links | 420 and 418 of 422 cases |
+| mpi4py `test_rma`, `test_rma_nb`, `test_win`, `test_attributes`, `test_errhandler` and two for files | 1 and 4 ranks, and 4 on two nodes | 329 tests; all but the six that need sessions |
 
-Not run: the GPU list, the removed C++ bindings, and the cases that differ only in MPICH's own variables. `rma_contig -iter=10000` is a benchmark, and exceeded 100 s through the agents.
-One line of `test_exceptions` that starts a session at import was replaced.
+Exclusions: `aintf` declares `MPI_Aint_add` again, which Libra's `mpif.h` declares. One case of `epochtest` exceeded this run's 100 s; with direct links it passes in 128 s, within its own limit of 300.
+`aint` and `aint_collattach` were not yet built for the run with direct links.
+
+Not run: the GPU list and the removed C++ bindings.
 
 They changed three things: a lock or a start ends the epoch of a fence; an empty part of a noncontiguous window has a null address; and a query for `MPI_PROC_NULL` answers only if it can see the first part.
 
@@ -62,7 +92,6 @@ The first run got a suspected-deadlock warning for the two idle servers, whose d
 
 ## What to do next
 
-1. Wake the progress thread for a command. It polls, so a computing target answers after up to 8 ms, and first after up to 200.
-2. Allocate `MPI_Alloc_mem` from the node's memory file, which would make created and dynamic windows direct within a node. That closes the gap at 32 KiB.
-3. Send long puts in place on direct links, as messages are.
-4. Let a fence count commands in its barrier, instead of waiting for replies first.
+1. Shorten the barrier among few nodes on a fast network, or skip it in a fence with `MPI_MODE_NOPRECEDE` by deferring early commands at the target.
+2. Send long puts in place on direct links, as messages are.
+3. Allocate `MPI_Alloc_mem` from the node's memory file, which would make created and dynamic windows direct within a node.

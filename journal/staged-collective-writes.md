@@ -47,3 +47,27 @@ An idle machine of 32 EPYC cores (Linux 6.18, ext4), in ms for tiles / pieces; e
 
 On 1,024 ranks the open and the view take 5 to 20 ms, and the first write of a job 75 ms more than later ones, for the slabs' pages.
 In these runs nothing was written between two batches, while the ranks reduced and the first window was filled. Now the I/O thread writes each aggregator's last window during that time.
+That was mostly **a wrong guess.** Three alternating runs on 1,024 ranks with 16 aggregators gave 149-154 / 133-135 with it and 136-157 / 140-152 without, and no difference on 24 ranks.
+It stays because it lets the exchange overlap the writes of a slow file system, which was not measured.
+
+The final code beside the code before this design, alternately in `make benchmark`, three runs each:
+
+| Ranks | Before | After | Plain |
+|---|---|---|---|
+| 24 | 127-151 / 123-139 | 87-95 / 100-101 | 93-106 |
+| 1,024 | 437-506 / 595-649 | 144-159 / 148-166 | 94-118 |
+| 1,024 on 8 virtual nodes, one run | 342 / 378 | 220 / 273 | |
+
+From Fortran (`mpi_f08`, a subarray type, 24 ranks) four writes took 103, 84, 90 and 81. The halo, which uses no file, took 13.9-16.5 µs against 12.7-15.9 (small) and 1,232-2,141 against 1,334-1,857 (Juno's) on 32 ranks.
+
+## What stands in the way
+
+- **1,024 ranks take 1.45 to 1.55 times plain writes.** 24 ranks take 85 to 90 ms, which is the writer. The open, the view and the close add 7 to 24 ms of reductions among 32 processes per core.
+  The rest is probably the 7 batches, in each of which every rank runs and then yields for 2 ms on the aggregators' cores: in a profile on 4 cores, yields and context switches had a fifth of the samples.
+  A wait that sleeps at once is the next thing to try. Neither peer finished this case within 25 s, its start included, so the ratio to them has no exact figure.
+- **A collective write of 64 bytes takes 1.34 times Open MPI's time** (5.3 against 3.9 µs). The `pwrite` takes 1.65 µs, and the rest is two reductions by messages. The second one shares errors and
+  makes all data visible, which the manual promises. Reductions in shared memory would take one of a rank's 8 regions for each open file.
+- **Independent ranges of 512 bytes take 2.7 times MPICH's time** (16 against 5.9 ms): 16,384 calls of `pwrite`, which the inode lock serializes at 1 µs each. A mapping is no faster, since both ranks populate
+  all 4,096 pages. MPICH rewrites the holes, which loses a concurrent write that takes no lock. A `pwritev` whose holes point into a mapping of the file would be atomic against other writes,
+  but not against stores through a mapping, so it was not built.
+- Reads still use messages from every rank.

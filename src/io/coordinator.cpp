@@ -129,7 +129,7 @@ class CoordinatorService final : public Task {
 class ServiceCall final : public Task {
  public:
   ServiceCall(Engine& engine, int world_rank, const ServiceRequest& request)
- : request_(request), requester_(engine.get_packet_hub(), engine.get_packet_hub().peers.get_peer(world_rank)) {
+      : request_(request), requester_(engine.get_packet_hub(), engine.get_packet_hub().peers.get_peer(world_rank)) {
     static int call_count = 0;
     request_.reply_tag = kFirstCoordinatorReplyTag + call_count;
     call_count = (call_count + 1) % kTagsPerRange;

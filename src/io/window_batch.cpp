@@ -68,9 +68,8 @@ WindowBatch::WindowBatch(const FileView& view, StreamRange& remaining_range, Byt
       first_window(hull.offset / window_size),
       max_message_data_size(compute_max_message_data_size(view)),
       aggregators(aggregators) {
-  const std::int64_t max_count =
-      std::clamp(preferred_end / window_size - first_window, std::ssize(aggregators),
-                 std::max(kMinBatchSize, kMinRoundsPerBatch * std::ssize(aggregators)));
+  const std::int64_t max_count = std::clamp(preferred_end / window_size - first_window, std::ssize(aggregators),
+                                            std::max(kMinBatchSize, kMinRoundsPerBatch * std::ssize(aggregators)));
   message_counts.resize(std::min(max_count, (hull.offset + hull.size - 1) / window_size + 1 - first_window));
   while (remaining_range.size > 0) {
     const std::int64_t index = view.get_offset(remaining_range.position) / window_size - first_window;
