@@ -78,7 +78,7 @@ The request to another node goes through the agents, because nothing reads a com
 | MPICH 4.2.1 `test/mpi/{rma,errors/rma,threads/rma,f77/rma,f08/rma}`, with the datatype pools | one node; direct links | 420 and 418 of 422 cases |
 | mpi4py `test_rma`, `test_rma_nb`, `test_win`, `test_attributes`, `test_errhandler` and two for files | 1 and 4 ranks, and 4 on two nodes | 329 tests; all but the six that need sessions |
 
-Exclusions: `aintf` declares `MPI_Aint_add` again, which Libra's `mpif.h` declares. One case of `epochtest` exceeded this run's 100 s; with direct links it passes in 128 s, within its own limit of 300.
+Exclusions: `aintf` declares `MPI_Aint_add` again, which Libra's `mpif.h` declares. One case of `epochtest` exceeded this run's 100 s; alone it passes on both layouts, in 209 and 128 s on loaded cores, within its own limit of 300.
 `aint` and `aint_collattach` were not yet built for the run with direct links.
 
 Not run: the GPU list and the removed C++ bindings.
