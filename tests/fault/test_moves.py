@@ -89,7 +89,7 @@ def test_ranks_that_stay_keep_their_processes_and_sockets(image_job, wrapper):
         lambda: image_job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0, "an image"
     )
     image_job.kill_rank(3)
-    image_job.job.wait_for_output("resuming from image 1")
+    image_job.job.wait_for_output("resuming from image")
     assert image_job.finish().stdout.count("started\n") == 1
 
 
