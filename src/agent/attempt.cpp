@@ -19,12 +19,12 @@ constexpr Duration kImageGracePeriod = std::chrono::seconds(1);
 constexpr Duration kFinalImagePollInterval = std::chrono::seconds(1);
 
 LinkSetConfig create_link_config(const AgentContext& agent, const Roster& roster, int node_index,
-                                 RecentBlockages& blockages) {
+                                 const std::shared_ptr<RecentBlockages>& blockages) {
   LinkSetConfig links{&agent.listener, {.job_id = roster.job_id, .epoch = roster.epoch}, node_index};
   for (const Member& member : roster.nodes) links.node_addresses.push_back(resolve_address(member.address));
-  links.on_blocked = [&loop = agent.loop, &membership = agent.membership, epoch = roster.epoch, &blockages](
+  links.on_blocked = [&loop = agent.loop, &membership = agent.membership, epoch = roster.epoch, blockages](
                          int peer_index, Duration time) {
-    blockages.record_blockage(peer_index, Clock::now());
+    blockages->record_blockage(peer_index, Clock::now());
     loop.post([=, &membership] { membership.report_blocked_link(epoch, peer_index, time); });
   };
   return links;
@@ -54,7 +54,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::
     : agent_(agent),
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
-      blockages_(roster_.nodes.size()),
+      blockages_(std::make_shared<RecentBlockages>(roster_.nodes.size())),
       links_(create_link_config(agent, roster_, node_index, blockages_)),
       segments_(create_node_configuration(agent, roster_, node_index)),
       routers_(segments_, links_),
@@ -313,7 +313,7 @@ void Attempt::stop_ranks(const StopCause& cause) {
 std::vector<int> Attempt::list_linked_nodes() const {
   std::set<int> nodes = storage_peers_;
   const bool is_large_job = std::ssize(roster_.nodes) >= RecentBlockages::kMinLargeJobNodeCount;
-  std::ranges::copy(is_large_job ? blockages_.list_nodes(Clock::now()) : routers_.list_linked_agents(),
+  std::ranges::copy(is_large_job ? blockages_->list_nodes(Clock::now()) : routers_.list_linked_agents(),
                     std::inserter(nodes, nodes.end()));
   if (images_) std::ranges::copy(images_->list_linked_nodes(), std::inserter(nodes, nodes.end()));
   if (move_rounds_) std::ranges::copy(move_rounds_->list_linked_nodes(), std::inserter(nodes, nodes.end()));

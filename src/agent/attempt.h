@@ -124,8 +124,8 @@ class Attempt {
   AgentContext agent_;
   Roster roster_;
   AttemptProfiler profiler_;
-  RecentBlockages blockages_;
-  LinkSetConfig links_;  // each service sets its own plane
+  std::shared_ptr<RecentBlockages> blockages_;  // The storage thread's links can outlive the attempt.
+  LinkSetConfig links_;                         // each service sets its own plane
   HostSegments segments_;
   HostRouters routers_;
   LinkBroker link_broker_;

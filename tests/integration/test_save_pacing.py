@@ -38,9 +38,11 @@ def test_node_that_has_had_idle_time_waits_for_more_until_the_deadline(runner, t
 
 
 def test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost(runner, tmp_path):
+    """A node with more cores than ranks is never busy."""
     directory = tmp_path / "checkpoints"
+    launcher = ("taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:10])), get_tool_path("mpiexec"))
     options = ("-n", 10, "--virtual-nodes", 10, "--checkpoint-dir", directory)
-    result = runner.run_mpiexec(*options, get_program_path("busy_holder"), directory, 17 * 2**20)
+    result = runner.run_command(*launcher, *options, get_program_path("busy_holder"), directory, 17 * 2**20)
     assert (result.exit_status, result.stderr) == (0, "")
     assert [len(list(directory.glob(f"node-{index}/*/*/fragment-*"))) for index in range(10)] == [0] + [9] * 9
     for index in (0, 4):
