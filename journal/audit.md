@@ -323,3 +323,7 @@ Seed 90 was cut short, and 91 of the other 93 passed. The summary was lost to th
 |---|---|---|
 | 15, `lose_both_disks` | an exception in the audit | Its copy of a disk followed a dangling link. It passes with the fix |
 | 41, `fill_disk` | errors 15.5 s after the disk was filled, against a limit of 15 s | The next save began after 14.6 s, and the errors came 0.9 s later. The audit counts from the fault, not from the first write that meets it. Not changed, and not repeated |
+
+## Seeds 87 to 106 at 7ce2722c
+
+19 of 20 passed. In seed 89 the slow host was not named; on the overloaded machine the steps already took 5 s without the fault. That is not examined further.

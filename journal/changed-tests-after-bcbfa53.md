@@ -51,6 +51,11 @@
 | `ReadsFormatVersionFour`; `fragment_test.cpp`; `test_unflushed_accesses_to_a_paused_target_...` | The old body field by field; uncompressed blocks too; libfabric too | Stricter |
 | Storage simulations | Several threads per node; random loads | The same seeds and checks, with other interleavings |
 
+## Changed after this check
+
+`test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost` now runs its ten nodes on at most ten cores. It failed in every run on 32, where each node has idle cores and rightly is not skipped; it had only been run on four.
+Its assertions are unchanged, and it passed 20 times with ten copies at once.
+
 ## Changes to the audit, not checked independently
 
 | Change | Reason |

@@ -70,6 +70,9 @@ All are in a fresh clone on 32 cores.
 | 8 | c7d75a3, three stages | the same | over 20:00 | Two tests showed that images stopped in silence once a round met a checkpoint call; one test counted checkpoints during a deletion. The storage simulation came near its timeout under ASan, and is split now |
 | 9 | 9e8beb9 | beside four loops of fault tests, load average 170 | interrupted before the sanitized tests | A recovery in `test_audit.py` took 6.8 s, with its history on a busy disk |
 | 10 | 2c36096 | quiet; objects mostly cached, all 937 files linted afresh | 15:23 | Passed |
+| 11 | bcbfa53 | a fresh machine | 15:06 | Passed |
+| 12 | 629e67a | beside eight other builds and test runs, load average 230 to 480 | interrupted after 34:00 | Three tests that the day's changes had outdated, the test of a busy holder, and one unformatted line. `test_a_flush_in_another_thread_is_not_saved_twice` failed once with the record saved twice, probably through [its known issue](bug-torn-copy-of-cpp-buffer.md) |
+| 13 | 299807c, `sanitized` only | load average 120 to 800 | 9:36 | A use after free: the storage thread recorded a blocked link in an attempt that had ended. The test of a busy holder again |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 

@@ -137,6 +137,33 @@ Four more without a spare filled a survivor's disk of 8 GiB, which cost a restar
 
 **Question.** With the shorter pause and the new policy, how does the forecast compare with its limit and with MPICH over three alternating runs each, and without spares?
 
+`forecast_probe 300 60 0` (6b949517) on 32 machines, in this order, with one checksum. Libra had `--checkpoint-dir`, default settings and, except in the last run, 4 spares. Both ran the same machine code.
+The limit is each run's own, as in run 6. The phases leave out the steps above 2.5 s, which hold the moves. Seconds:
+
+| | MPICH | Libra | MPICH | Libra | MPICH | Libra | Libra, no spare |
+|---|---|---|---|---|---|---|---|
+| **Mean step**, with moves and one image | 1.126 | **0.902** | 1.061 | **1.076** | 1.193 | **0.862** | 0.894 |
+| Limit | 0.539 | 0.571 | 0.554 | 0.593 | 0.536 | 0.577 | 0.601 |
+| Step / limit | 2.09 | 1.58 | 1.92 | 1.81 | 2.23 | 1.49 | 1.49 |
+| Computation finished on half of the machines | 0.67 | 0.59 | 0.69 | 0.61 | 0.68 | 0.59 | 0.61 |
+| on 90% | 0.98 | 0.74 | 0.95 | 0.80 | 0.95 | 0.73 | 0.78 |
+| on all | 1.12 | 0.88 | 1.06 | 0.98 | 1.19 | 0.84 | 0.89 |
+| A host's slowest rank / its harmonic mean | 1.27 | 1.04 | 1.26 | 1.04 | 1.31 | 1.04 | 1.04 |
+| Median processor time of a rank's computation | 0.522 | 0.543 | 0.552 | 0.558 | 0.529 | 0.545 | 0.567 |
+| Pauses for moves | | 2.9 | | 14.5, 5.9 | | 3.6 | |
+| The image, until confirmed | | 12 | | 12 | | 17 | 10 |
+
+The exchange ended within 0.05 s on all machines, and the reduction 0.01 to 0.03 s after the last computation.
+
+**Libra is within twice its limit in every run, and 1.19 times as fast as MPICH (1.25, 0.99 and 1.38), against a target of 1.5.**
+
+- **Core balancing is the gain that is shown.** It takes a host's slowest rank from 1.28 to 1.04 times its mean, and the run without spares is 1.26 times as fast as MPICH's mean.
+- **Moves show no gain over these runs.** The first one cut the step from 1.1 to 0.85 s, but the run without spares was as fast as the best with them, and the second run lost 20 s in pauses. One run without spares cannot separate that from the machines' drift.
+- **What stands in the way.** 1.5 times MPICH is 0.75 s, and the 90% mark alone is at 0.73 to 0.80 s. Four spares can at best remove the tail behind it. These machines were more even than those of runs 6 and 8, and were not slowed by the recorded trace.
+  More would need work to move between hosts in units smaller than a node.
+
+Before these runs, threads that kept the virtual cores from halting gained nothing: 0.941 and 0.971 s against 0.948 s, alternating within one run.
+
 ## 10. Five hundred machines of one core
 
 **Questions.** Do the changes that run 7 caused hold at full size: the first image, the save's delay, the two recoveries, the gathers, and 131,072 ranks through a lost node? Run 7 showed that none of these can be inferred from 64 machines.
