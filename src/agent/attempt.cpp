@@ -534,7 +534,10 @@ void Attempt::handle_ranks_ended(AttemptResult result) {
   balance_service_.stop();
   // The agent keeps the staging files for the ranks of the next attempt, whose resident size includes them.
   const std::uint64_t staging_size = segments_.get_local_rank_count() * checkpoint_.median_shard_size;
-  result.memory = {agent_.processes.size_meter.get_peak_size(), measure_available_memory() + staging_size};
+  // A rank's peak includes the image that it has mapped to save or restore itself, which can be on the disk instead.
+  const std::uint64_t peak_size = agent_.processes.size_meter.get_peak_size();
+  const std::uint64_t image_size = checkpoint_.image_nodes ? std::min(checkpoint_.median_shard_size, peak_size / 2) : 0;
+  result.memory = {peak_size - image_size, measure_available_memory() + staging_size};
   const Duration frozen_time = held_move_id_ != 0 ? agent_.moves.get_pause_meter().get_elapsed_time() : Duration();
   if (agent_.job.is_profiled() && (agent_.checkpoint_service == nullptr || is_storage_prepared_)) {
     result.profile = profiler_.create_profile(segments_, roster_, frozen_time);

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from support.image_job import needs_images
 from support.paths import get_tool_path, is_sanitized_build
 from support.waiting import wait_until
 
@@ -48,6 +49,19 @@ def test_a_former_spare_takes_the_ranks_of_a_second_lost_node(checkpoint_client,
     client.open_gate(1)
     result = job.wait()
     assert (result.exit_status, result.stdout.count("save 2 ok")) == (0, RANK_COUNT), result.stderr
+
+
+@needs_images
+def test_the_image_of_a_rank_does_not_count_towards_its_size(image_job, runner, tmp_path):
+    """One host has the memory for eight ranks of 42 MB, but not for their images too."""
+    launcher = [*create_memory_prefix(runner, tmp_path, 400_000), get_tool_path("mpiexec")]
+    job = image_job.start("--restart-timeout", 0, features=["large"], ranks=8, nodes=2, interval_s=1, launcher=launcher)
+    image_job.wait_for_images(1)
+    image_job.kill_rank(0)
+    image_job.wait_for_restore()
+    os.kill(job.find_rank(7).parent_pid, signal.SIGKILL)
+    image_job.wait_for_restore(2)
+    image_job.finish()
 
 
 def test_a_lost_rank_that_exceeds_the_memory_of_the_survivors_is_not_placed(runner, agent_events, tmp_path):
