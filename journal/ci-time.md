@@ -73,11 +73,12 @@ All are in a fresh clone on 32 cores.
 | 11 | bcbfa53 | a fresh machine | 15:06 | Passed |
 | 12 | 629e67a | beside eight other builds and test runs, load average 230 to 480 | interrupted after 34:00 | Three tests that the day's changes had outdated, the test of a busy holder, and one unformatted line. `test_a_flush_in_another_thread_is_not_saved_twice` failed once with the record saved twice, probably through [its known issue](bug-torn-copy-of-cpp-buffer.md) |
 | 13 | 299807c, `sanitized` only | load average 120 to 800 | 9:36 | A use after free: the storage thread recorded a blocked link in an attempt that had ended. The test of a busy holder again |
+| 14 | 9ae0260 | quiet; objects mostly cached | 18:49 | Passed |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
 ## Next
 
-- No cold run has had a quiet machine yet. With the code that was added since b15c303, it will exceed 20 minutes: run 10 took 21,000 CPU seconds with most objects cached.
+- Run 14 is within 20 minutes by little. `sanitized` takes half of that, and starts only when `races` has ended.
 - With sanitizers, `mpi_collective_test_17` has the smallest margin, and only root can raise its weight.
 - One drained Slurm node still fails every later test of that cluster, at 120 s each.

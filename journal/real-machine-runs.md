@@ -167,3 +167,31 @@ Before these runs, threads that kept the virtual cores from halting gained nothi
 ## 10. Five hundred machines of one core
 
 **Questions.** Do the changes that run 7 caused hold at full size: the first image, the save's delay, the two recoveries, the gathers, and 131,072 ranks through a lost node? Run 7 showed that none of these can be inferred from 64 machines.
+
+**The forecast** (9ae02603) is in [the table](where-the-time-goes-with-images.md). It had four spares, which were killed before the second loss.
+
+- The first machine was destroyed just as a move began. The ranks ran again after 21 s. The log says "the move has failed" and "restarting the job", **but does not name the lost host**; that is open.
+- **The second loss ended the job,** with a resume command: "the remaining nodes lack the memory". A rank's peak size included the image that it had mapped, so 16 ranks of 105 MB seemed to need 3.4 GB.
+  Run 7 had continued in the same situation. The size now leaves the image out, and `test_the_image_of_a_rank_does_not_count_towards_its_size` fails without that.
+
+**Messages**, as in run 7. Plain TCP was faster on these machines.
+
+| | 8 ranks per machine | 128 | Plain TCP |
+|---|---|---|---|
+| sum of 8 B | 0.041, later 0.031 | | 0.022 |
+| incast of 64 KiB from each rank | 2.2 to 3.1, and once 7.6 | | 1.0 to 1.9 |
+| gatherv of 256 MiB | 1.6 to 1.9 | 1.7 to 2.2, the first call 4.3 | 1.0 to 1.9 |
+| scatterv of 256 MiB | 0.9 to 1.8 | | 0.9 to 1.4 |
+| alltoall of 4 B | | 2.6 to 5.1 | |
+
+By the medians, the incast takes 2.2 times plain TCP's 1.2 s, the gatherv 1.5 times, and 1.8 times with 128 ranks per machine. The sum takes 1.4 to 1.8 times its floor, whose best schedule was a tree of two levels.
+
+**130,944 ranks** of `coastal_model`, with its own saves, ended with the checksum of a run on 4 ranks. A machine was destroyed after the first save; the ranks had restored it 35 s later. A step took 0.27 s, and node 0's agent had 180 MB at that save.
+
+## 11. Forty machines of one core
+
+**Questions.** With 4 GiB per machine, does the job continue without a spare again after the fix of run 10? Do eight drained hosts now lose their ranks within 30 s? Both depend on real memory and links, but not on the size.
+
+`forecast_probe 300 16 0` (f3a5c5ca) on 32 machines and 8 spares; one run. The first image delayed the steps by about 14 s, 6 of them in the step with the freeze and 6 at the deadline, and was confirmed after 80 s.
+In a drain of eight hosts the ranks ran again after about 21 s, with a pause of about 16 s. **The checkpoint needed the drained disks until 45 s,** when the next image was confirmed.
+After a loss without a spare the ranks ran again in 17.3 s.
