@@ -74,6 +74,7 @@ All are in a fresh clone on 32 cores.
 | 12 | 629e67a | beside eight other builds and test runs, load average 230 to 480 | interrupted after 34:00 | Three tests that the day's changes had outdated, the test of a busy holder, and one unformatted line. `test_a_flush_in_another_thread_is_not_saved_twice` failed once with the record saved twice, probably through [its known issue](bug-torn-copy-of-cpp-buffer.md) |
 | 13 | 299807c, `sanitized` only | load average 120 to 800 | 9:36 | A use after free: the storage thread recorded a blocked link in an attempt that had ended. The test of a busy holder again |
 | 14 | 9ae0260 | quiet; objects mostly cached | 18:49 | Passed |
+| 15 | 9ae0260 and f3a5c5c | two runs in one clone, by mistake | interrupted | Void: one relinked the programs while the other tested them |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
