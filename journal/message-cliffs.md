@@ -68,4 +68,19 @@ Real machines are those of `large-gathers.md`, **measured before its changes** u
 | gatherv, s | 9.2 to 12.1 | | 1.9 to 2.7 | **4.8** | a rendezvous per block of 4 KiB, since bundled |
 | split; Cartesian reorder, s | 1.6, 2.3; 5.6, 7.9 | | | | 128 ranks take turns on one core |
 | crash of all ranks, s until restored | 10.8 | | | met | no host was named |
-| 131,072 ranks through a lost node | | | | **open** | on 130,944 ranks the deadlock survey exhausted the memory of some agents (`bug-survey-of-reordered-communicator.md`); not run since that fix |
+| 131,072 ranks through a lost node | | | | met | 130,944 ranks, after [a fix of the deadlock survey](bug-survey-of-reordered-communicator.md) |
+
+Run 10 of `real-machine-runs.md` has the real machines after the changes: the incast takes 2.2 times plain TCP, the gatherv 1.5 and 1.8 times, and the sum 1.4 to 1.8 times. The root was not profiled again.
+
+**The halo has not lost ground.** Four alternating runs on an idle machine, µs per step, as median and range:
+
+| Ranks, faces | b15c303 | fd4c9316 |
+|---|---|---|
+| 8, small | 6.3 (5.3 to 6.8) | 6.5 (5.9 to 6.8) |
+| 8, Juno's | 232 (214 to 239) | 184 (171 to 247) |
+| 24, small | 9.5 (9.1 to 10.2) | 9.7 (9.4 to 11.2) |
+| 24, Juno's | 595 (441 to 656) | 612 (484 to 813) |
+| 32, small | 13.5 (11.6 to 14.6) | 12.1 (11.2 to 19.1) |
+| 32, Juno's | 1,216 (1,064 to 1,246) | 1,105 (1,090 to 1,266) |
+
+24 random programs of messages and collectives passed on four layouts at f3a5c5ca.
