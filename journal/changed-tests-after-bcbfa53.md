@@ -56,6 +56,9 @@
 `test_busiest_node_holds_no_fragment_and_two_disks_can_be_lost` now runs its ten nodes on at most ten cores. It failed in every run on 32, where each node has idle cores and rightly is not skipped; it had only been run on four.
 Its assertions are unchanged, and it passed 20 times with ten copies at once.
 
+`test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout` now also accepts "killed by signal 9", the signal that its rank raises. `find_exit_in_progress` reports that if it finds the process
+before the wrapper has reaped it. Its timeout, workload, survivors and named rank are unchanged.
+
 ## Changes to the audit, not checked independently
 
 | Change | Reason |

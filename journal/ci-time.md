@@ -75,6 +75,7 @@ All are in a fresh clone on 32 cores.
 | 13 | 299807c, `sanitized` only | load average 120 to 800 | 9:36 | A use after free: the storage thread recorded a blocked link in an attempt that had ended. The test of a busy holder again |
 | 14 | 9ae0260 | quiet; objects mostly cached | 18:49 | Passed |
 | 15 | 9ae0260 and f3a5c5c | two runs in one clone, by mistake | interrupted | Void: one relinked the programs while the other tested them |
+| 16 | fd4c931 | quiet; warm caches | 14:47 | Under ASan, `test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout` got the rank's true signal instead of "ended without MPI_Finalize". All else passed |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 

@@ -47,7 +47,8 @@ def test_a_stopped_helper_does_not_fail_a_sleeping_rank(runner, command):
 def test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout(runner):
     script = f'{SUPERVISED} crash 1; [ "$LIBRA_RANK" = 0 ] || sleep 1000'
     result = runner.run_mpiexec("-n", 2, "--failure-timeout", 0, "sh", "-c", script, timeout_s=60)
-    assert_survivor_errors(result.stdout, [0], "rank 1 failed: ended without MPI_Finalize")
+    # The agent learns the signal only if it finds the process before the wrapper has reaped it.
+    assert_survivor_errors(result.stdout, [0], "rank 1 failed: (ended without MPI_Finalize|killed by signal 9) on node")
 
 
 def test_a_real_time_rank_cannot_starve_its_heartbeat(runner, tmp_path):
