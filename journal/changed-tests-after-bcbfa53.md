@@ -59,6 +59,8 @@ Its assertions are unchanged, and it passed 20 times with ten copies at once.
 `test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout` now also accepts "killed by signal 9", the signal that its rank raises. `find_exit_in_progress` reports that if it finds the process
 before the wrapper has reaped it. Its timeout, workload, survivors and named rank are unchanged.
 
+A model that wrote neither edit read both. It found the old tests wrong, and the new ones as strict for their subjects. No test covers a busy node with several cores.
+
 ## Changes to the audit, not checked independently
 
 | Change | Reason |
