@@ -195,3 +195,8 @@ By the medians, the incast takes 2.2 times plain TCP's 1.2 s, the gatherv 1.5 ti
 `forecast_probe 300 16 0` (f3a5c5ca) on 32 machines and 8 spares; one run. The first image delayed the steps by about 14 s, 6 of them in the step with the freeze and 6 at the deadline, and was confirmed after 80 s.
 In a drain of eight hosts the ranks ran again after about 21 s, with a pause of about 16 s. **The checkpoint needed the drained disks until 45 s,** when the next image was confirmed.
 After a loss without a spare the ranks ran again in 17.3 s.
+
+## 12. 270 machines of one core, and 12 of eight
+
+**Questions.** Images, moves and the file journal have never run on 32,768 ranks. Does the Fortran model keep its checksum and files there through the target's events, and what does each cost?
+And what do a save, a move and a recovery take with 128 ranks and gigabytes per node? One machine has neither the memory for the first nor separate links and disks for the second.

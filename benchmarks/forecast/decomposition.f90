@@ -16,6 +16,8 @@ module decomposition
     ! Indexed by side (lower, upper) and axis.
     integer :: neighbors(2, 3)
     integer :: group_index, group_size, group_communicator
+    ! Blocks per axis of a group's box.
+    integer :: member_counts(3)
   end type
 
 contains
@@ -36,6 +38,7 @@ contains
 
     group_counts = factor_count(rank_count / group_size)
     member_counts = factor_count(group_size)
+    block%member_counts = member_counts
     block%block_counts = group_counts * member_counts
     block%coordinates = unravel_index(block%group_index, group_counts) * member_counts &
                         + unravel_index(mod(block%rank, group_size), member_counts)

@@ -5,7 +5,7 @@ module history
   use message_passing
   implicit none
   private
-  public :: write_group_record, close_group_file, write_collective_record
+  public :: write_group_record, close_group_file, write_collective_record, write_collective_group_record
 
   integer, parameter :: no_unit = -1
   ! Stays open between records, and is never flushed, as in models that have no checkpoint call.
@@ -55,14 +55,32 @@ contains
     real(real32), contiguous, intent(in) :: values(:, :, :)
     integer, intent(in) :: record_index
     character(64) :: path
+    write (path, '(a, i0.5, a)') 'history-all-', record_index, '.dat'
+    call write_box(path, MPI_COMM_WORLD, block%block_counts, block%coordinates, values)
+  end subroutine
+
+  ! Each group writes its box to history-box-GROUP-RECORD.dat with collective MPI-IO.
+  subroutine write_collective_group_record(block, values, record_index)
+    type(rank_block), intent(in) :: block
+    real(real32), contiguous, intent(in) :: values(:, :, :)
+    integer, intent(in) :: record_index
+    character(64) :: path
+    write (path, '(a, i0.5, a, i0.5, a)') 'history-box-', block%group_index, '-', record_index, '.dat'
+    call write_box(path, block%group_communicator, block%member_counts, mod(block%coordinates, block%member_counts), values)
+  end subroutine
+
+  ! The ranks of `communicator` form a box of `block_counts` blocks, and `values` is the block at `coordinates`.
+  subroutine write_box(path, communicator, block_counts, coordinates, values)
+    character(*), intent(in) :: path
+    integer, intent(in) :: communicator, block_counts(3), coordinates(3)
+    real(real32), contiguous, intent(in) :: values(:, :, :)
     integer :: file, file_type, ierror
 
-    write (path, '(a, i0.5, a)') 'history-all-', record_index, '.dat'
-    call MPI_Type_create_subarray(3, shape(values) * block%block_counts, shape(values), shape(values) * block%coordinates, &
+    call MPI_Type_create_subarray(3, shape(values) * block_counts, shape(values), shape(values) * coordinates, &
                                   MPI_ORDER_FORTRAN, MPI_REAL4, file_type, ierror)
     call MPI_Type_commit(file_type, ierror)
     call MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL, ierror)
-    call MPI_File_open(MPI_COMM_WORLD, trim(path), MPI_MODE_CREATE + MPI_MODE_WRONLY, MPI_INFO_NULL, file, ierror)
+    call MPI_File_open(communicator, trim(path), MPI_MODE_CREATE + MPI_MODE_WRONLY, MPI_INFO_NULL, file, ierror)
     call MPI_File_set_view(file, 0_MPI_OFFSET_KIND, MPI_REAL4, file_type, 'native', MPI_INFO_NULL, ierror)
     call MPI_File_write_all(file, values, size(values), MPI_REAL4, MPI_STATUS_IGNORE, ierror)
     call MPI_File_close(file, ierror)

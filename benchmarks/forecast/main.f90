@@ -75,6 +75,7 @@ contains
     allocate (values, source=real(state%mean(:, :, :min(settings%history_level_count, block%cell_counts(3))), real32))
     if (settings%writes_group_files) call write_group_record(block, values, record_index, settings%records_per_file)
     if (settings%writes_collective_files) call write_collective_record(block, values, record_index)
+    if (settings%writes_box_files) call write_collective_group_record(block, values, record_index)
     call reset_mean(state)
   end subroutine
 

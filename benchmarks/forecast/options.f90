@@ -5,8 +5,8 @@ module options
   public :: model_options, parse_options, usage
 
   character(*), parameter :: usage = 'usage: ocean_model [--steps N] [--state-kb N] [--sweeps N] [--group-size N] ' // &
-    '[--history groups|collective|both|none] [--history-interval N] [--history-levels N] [--records-per-file N] ' // &
-    '[--stop-file PATH]'
+    '[--history groups|collective|both|boxes|none] [--history-interval N] [--history-levels N] ' // &
+    '[--records-per-file N] [--stop-file PATH]'
 
   type model_options
     integer :: step_count = 100
@@ -16,7 +16,7 @@ module options
     integer :: sweep_count = 1
     ! Consecutive ranks that form a box of the grid and share a history file.
     integer :: group_size = 1
-    logical :: writes_group_files = .true., writes_collective_files = .false.
+    logical :: writes_group_files = .true., writes_collective_files = .false., writes_box_files = .false.
     ! Steps per record.
     integer :: history_interval = 10
     ! The levels of each rank's block that a record holds.
@@ -67,8 +67,9 @@ contains
     subroutine parse_history()
       parsed%writes_group_files = text == 'groups' .or. text == 'both'
       parsed%writes_collective_files = text == 'collective' .or. text == 'both'
-      if (parsed%writes_group_files .or. parsed%writes_collective_files .or. text == 'none') return
-      error = '--history needs groups, collective, both or none, not "' // trim(text) // '"'
+      parsed%writes_box_files = text == 'boxes'
+      if (parsed%writes_group_files .or. parsed%writes_collective_files .or. parsed%writes_box_files .or. text == 'none') return
+      error = '--history needs groups, collective, both, boxes or none, not "' // trim(text) // '"'
     end subroutine
 
   end subroutine
