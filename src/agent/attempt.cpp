@@ -174,6 +174,7 @@ ImageService::Handlers Attempt::create_image_handlers() {
                 agent_.stop_scheduler.record_stall(stall_time);
               },
           .get_paced_time = [this] { return save_pacer_.get_paced_time(); },
+          .get_job_time = [this] { return agent_.stop_scheduler.get_elapsed_time(); },
           .on_save_ended = std::bind_front(&Attempt::handle_image_save_end, this),
           .on_restored = [this] { end_pause_phase(PausePhase::kRestore); },
           .on_released =

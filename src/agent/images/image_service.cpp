@@ -28,7 +28,7 @@ ImageService::ImageService(const ImageContext& context, const LinkSetConfig& lin
       links_(context.loop, links.select_plane(Plane::kFreeze),
              [this](int source, ByteView message) { protocol_.handle_message(source, message); }),
       commands_(context.loop, context.roster.job_id, [this](ImageRequest request) { protocol_.send_request(request); }),
-      schedule_(context.job),
+      schedule_(context.job, context.roster.get_restart_count()),
       round_timer_(context.loop, [this] { start_next_round(); }) {
   if (context.job.checkpoint_mode == CheckpointMode::kApplication) {
     standing_objection_ = kApplicationObjection;
@@ -277,7 +277,8 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
     return end_round(schedule_.get_interval());
   }
   const Duration store_time = Clock::now() - round_->start_time - round_->stall_time;
-  schedule_.record_save(round_->stall_time, std::max(store_time - handlers_.get_paced_time(), Duration::zero()));
+  schedule_.record_save(round_->stall_time, std::max(store_time - handlers_.get_paced_time(), Duration::zero()),
+                        handlers_.get_job_time());
   preallocator_.reset();
   has_warned_ = false;
   const bool is_stop = round_->purpose == ImageRequest::kStop;

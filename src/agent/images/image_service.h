@@ -22,6 +22,7 @@ class ImageService final : private FreezeHost {
     std::function<void()> on_unsupported;                  // no later image can succeed
     std::function<void(Duration stall_time)> on_captured;  // the ranks are still frozen
     std::function<Duration()> get_paced_time;              // as in SavePacer
+    std::function<Duration()> get_job_time;                // since the job's start
     std::function<void()> on_save_ended;
     std::function<void()> on_restored;  // the ranks of this agent
     std::function<void()> on_released;  // the ranks are about to start, or have been restored on all nodes

@@ -58,7 +58,7 @@ void StopScheduler::handle_tick() {
 // A job without a checkpoint gains nothing from an early end, and the batch system enforces its own limit.
 void StopScheduler::check_time_limit() {
   budget_.record_archive_copy(handlers_.get_longest_archive_copy());
-  const double elapsed_s = convert_to_seconds(Clock::now() - start_time_);
+  const double elapsed_s = convert_to_seconds(get_elapsed_time());
   const StopReadiness readiness = handlers_.get_readiness();
   if (readiness == StopReadiness::kInProgress) return;
   if (!next_request_time_ && readiness == StopReadiness::kPossible &&

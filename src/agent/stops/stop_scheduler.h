@@ -34,6 +34,8 @@ class StopScheduler {
 
   StopScheduler(EventLoop& loop, const JobDescription& job, Handlers handlers);
 
+  // Since the start of this agent, including its time as a spare.
+  Duration get_elapsed_time() const { return Clock::now() - start_time_; }
   void record_save_start() { save_start_time_ = Clock::now(); }
   // The ranks have stood still for an image, before the start of its save.
   void record_stall(Duration stall_time) { stall_time_ = stall_time; }

@@ -18,9 +18,9 @@ JobDescription create_job(int node_count) { return {.placement = Placement::crea
 
 TEST(ImageSchedule, FollowsYoungsFormulaWithinItsBounds) {
   const auto compute_interval_s = [](int node_count, Duration stall_time, Duration store_time) {
-    ImageSchedule schedule(create_job(node_count));
+    ImageSchedule schedule(create_job(node_count), 0);
     EXPECT_EQ(schedule.get_interval(), seconds(60));
-    schedule.record_save(stall_time, store_time);
+    schedule.record_save(stall_time, store_time, seconds(60));
     return convert_to_seconds(schedule.get_interval());
   };
   EXPECT_NEAR(compute_interval_s(512, seconds(1), seconds(16)), 675, 0.1);
@@ -29,12 +29,26 @@ TEST(ImageSchedule, FollowsYoungsFormulaWithinItsBounds) {
   EXPECT_EQ(compute_interval_s(512, seconds(1000), {}), 10000);
 }
 
+TEST(ImageSchedule, RestartsShortenTheIntervalAndNeverLengthenIt) {
+  const auto compute_interval_s = [](int node_count, int restart_count, Duration job_time) {
+    ImageSchedule schedule(create_job(node_count), restart_count);
+    schedule.record_save(seconds(2), {}, job_time);
+    return convert_to_seconds(schedule.get_interval());
+  };
+  EXPECT_NEAR(compute_interval_s(256, 0, std::chrono::hours(3)), 450, 0.1);
+  EXPECT_NEAR(compute_interval_s(256, 1, std::chrono::hours(3)), 240, 0.1);
+  EXPECT_NEAR(compute_interval_s(1, 4, std::chrono::hours(3)), 120, 0.1);
+  EXPECT_NEAR(compute_interval_s(256, 1, {}), 120, 0.1);
+  EXPECT_NEAR(compute_interval_s(256, 1, std::chrono::days(2)), 450, 0.1);
+  EXPECT_EQ(compute_interval_s(256, 100, {}), 60);
+}
+
 TEST(ImageSchedule, RetriesDoubleUpToAFixedInterval) {
   JobDescription job = create_job(1);
   job.checkpoint_interval_s = 0.75;
-  ImageSchedule schedule(job);
+  ImageSchedule schedule(job, 3);
   for (const int delay_ms : {250, 500, 750, 750}) EXPECT_EQ(schedule.take_retry_delay(), milliseconds(delay_ms));
-  schedule.record_save(seconds(100), seconds(100));
+  schedule.record_save(seconds(100), seconds(100), seconds(300));
   EXPECT_EQ(schedule.get_interval(), milliseconds(750));
   EXPECT_EQ(schedule.take_retry_delay(), milliseconds(250));
 }
