@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/count_text.h"
 #include "base/rank_list.h"
 #include "deadlock/wait_text.h"
 
@@ -65,8 +66,9 @@ std::string format_rank_line(const WaitReport& report, int node_number) {
 std::string format_job_status(std::vector<WaitReport> reports, const Placement& placement,
                               const std::vector<int>& node_numbers) {
   std::ranges::sort(reports, {}, &WaitReport::rank);
-  std::string text = format_text("{} ranks on {} nodes: {}\n  rank  node   seconds  call\n", placement.get_rank_count(),
-                                 placement.get_node_count(), format_summary(reports));
+  std::string text =
+      format_text("{} on {}: {}\n  rank  node   seconds  call\n", format_count(placement.get_rank_count(), "rank"),
+                  format_count(placement.get_node_count(), "node"), format_summary(reports));
   for (const WaitReport& report : reports)
     text += format_rank_line(report, node_numbers[placement.get_node_index(report.rank)]);
   return text;

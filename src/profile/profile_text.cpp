@@ -1,3 +1,4 @@
+#include "base/count_text.h"
 #include "base/format.h"
 #include "profile/profile_format.h"
 
@@ -6,10 +7,6 @@ namespace {
 
 constexpr std::array<const char*, kActivityCount> kActivityLabels{"computing", "point-to-point", "collectives",
                                                                   "checkpoints"};
-
-std::string format_count(int count, const char* noun) {
-  return format_text("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
 
 std::string format_share(const char* label, double seconds, const JobProfile& profile) {
   const double percentage = profile.elapsed_s > 0 ? 100 * seconds / profile.elapsed_s : 0;

@@ -91,8 +91,8 @@ void ArchiveStore::check_has_no_later_checkpoint(const AttemptRecord& attempt) c
   const SeriesInventory series = scan_records().series[attempt.series];
   const Version version = series.get_last_version();
   if (version <= attempt.void_range.base || attempt.rollbacks.contains(version)) return;
-  throw_error(ErrorClass::kIo, "it holds the later checkpoint of step {}, which needs that option",
-              series.commits.at(version).step);
+  throw_error(ErrorClass::kIo, "it holds the later checkpoint of {}, which needs that option",
+              series.commits.at(version).describe());
 }
 
 void ArchiveStore::remove_seals(const AttemptRecord& attempt, bool was_sealed) {

@@ -59,9 +59,8 @@ void check_has_no_voided_confirmation(const RecoveryPlan& plan, const ResumeEvid
       version = std::max(version, save.version);
   }
   if (!plan.checkpoint || version <= plan.checkpoint->version) return;
-  throw_error(ErrorClass::kIo,
-              "cannot resume: {} was confirmed, but a job without its disks has resumed from step {}{}",
-              format_checkpoint_name(version), plan.checkpoint->step, format_step_hint(*plan.checkpoint));
+  throw_error(ErrorClass::kIo, "cannot resume: {} was confirmed, but a job without its disks has resumed from {}{}",
+              format_checkpoint_name(version), plan.checkpoint->describe(), format_step_hint(*plan.checkpoint));
 }
 
 // Highest version first. The records of spares have only the fields of a ConfirmedSave.

@@ -72,8 +72,8 @@ void CopyMap::check_is_complete(const CommitRecord& checkpoint) const {
   Outcome damage;
   for (const FileId& shard : list_lost_files(checkpoint)) merge(damage, find_damage(checkpoint, shard));
   if (missing_ranks.empty()) return;
-  throw_error(ErrorClass::kIo, "the checkpoint of step {} is missing {}, of which no node has an intact copy{}{}",
-              checkpoint.step, format_rank_list(missing_ranks),
+  throw_error(ErrorClass::kIo, "the checkpoint of {} is missing {}, of which no node has an intact copy{}{}",
+              checkpoint.describe(), format_rank_list(missing_ranks),
               checkpoint.fragment_sets.empty() ? "" : " and too few have a fragment",
               damage ? "; " + damage->text : "");
 }

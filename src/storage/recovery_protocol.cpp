@@ -145,7 +145,7 @@ void RecoveryProtocol::verify_checkpoint() {
   std::vector<StoredCopy> copies;
   merge(local_copies_.failure,
         read_directories([&](const std::string& directory) { list_stored_copies(directory, copies); }));
-  survey_.start(*plan_.checkpoint, std::move(copies), [this](CopyMap result) {
+  copy_finder_.start(*plan_.checkpoint, std::move(copies), [this](CopyMap result) {
     merge(local_copies_, std::move(result));
     reduce_copies();
   });
@@ -174,7 +174,7 @@ void RecoveryProtocol::reduce_copies() {
 }
 
 void RecoveryProtocol::check_copies(const CopyMap& copies) {
-  record_phase("surveyed");
+  record_phase("mapped");
   if (copies.failure) return refuse_attempt(copies.failure);
   if (!plan_.checkpoint) return remove_next_seal();
   const CommitRecord& checkpoint = *plan_.checkpoint;
@@ -200,8 +200,8 @@ void RecoveryProtocol::check_copies(const CopyMap& copies) {
   }
   if (copies.fetch_failure) {
     const std::string text =
-        format_text("cannot resume: the checkpoint of step {} is missing {}, which cannot be copied from --archive-dir",
-                    checkpoint.step, format_rank_list(copies.list_lost_ranks(checkpoint)));
+        format_text("cannot resume: the checkpoint of {} is missing {}, which cannot be copied from --archive-dir",
+                    checkpoint.describe(), format_rank_list(copies.list_lost_ranks(checkpoint)));
     return refuse_attempt(add_prefix(copies.fetch_failure, text),
                           assess_redundancy(checkpoint, options_, copies).incomplete_nodes);
   }
@@ -237,7 +237,7 @@ void RecoveryProtocol::fetch_archived_shards(const CommitRecord& checkpoint, std
         if (failure && !failure->is_damage &&
             std::ranges::count(plan_.archived_versions, plan_.checkpoint->version) > 0)
           local_copies_.fetch_failure = failure;
-        for (const FileId& shard : shards) survey_.record_copy({shard, path, true, failure}, local_copies_);
+        for (const FileId& shard : shards) copy_finder_.record_copy({shard, path, true, failure}, local_copies_);
         reduce_copies();
       });
 }

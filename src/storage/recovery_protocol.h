@@ -3,7 +3,7 @@
 //   1. Claim: each node marks its directory, so that directories without a node can be told apart.
 //   2. Scan: the records of all directories are merged, and give the plan.
 //   3. Verify: each node makes the new generation durable and checks its files of the chosen checkpoint. A restart
-//      fetches the missing shards meanwhile (copy_survey.h).
+//      fetches the missing shards meanwhile (copy_finder.h).
 //   4. Rebuild: each node gets its missing shards and the commit record.
 //   5. Decide: each node voids the versions above the chosen one.
 //
@@ -18,7 +18,7 @@
 // above it. Cost: one read of the node's files, and O(ranks) bytes per tree edge.
 #pragma once
 
-#include "storage/copy_survey.h"
+#include "storage/copy_finder.h"
 #include "storage/recovery_plan.h"
 
 namespace libra::storage {
@@ -84,7 +84,7 @@ class RecoveryProtocol {
   const NodeOptions& options_;
   ResultHandler handler_;
   RecoveryPlan plan_;
-  CopySurvey survey_{context_};
+  CopyFinder copy_finder_{context_};
   CopyMap local_copies_;
   CopyMap copies_;                  // of all nodes, from the start of the rebuild
   bool has_tried_archive_ = false;  // for the shards of plan_.checkpoint

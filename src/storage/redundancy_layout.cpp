@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/count_text.h"
 #include "base/format.h"
 
 namespace libra::storage {
@@ -35,7 +36,7 @@ int RedundancyLayout::get_group_size(int node_index) const {
 
 std::string describe_redundancy(int loss_count) {
   if (loss_count == 0) return "no redundancy";
-  return format_text("survives the loss of {} disk{}", loss_count, loss_count == 1 ? "" : "s");
+  return format_text("survives the loss of {}", format_count(loss_count, "disk"));
 }
 
 }  // namespace libra::storage

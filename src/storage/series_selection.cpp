@@ -13,7 +13,7 @@ constexpr const char* kStartOptionHint = "pass --resume to continue from it or -
 std::string describe_series(const SeriesInventory& series) {
   const std::vector<Version> versions = series.list_valid_versions();
   if (versions.empty()) return series.example_path;
-  return format_text("step {} in {}", series.commits.at(versions.front()).step, series.example_path);
+  return format_text("{} in {}", series.commits.at(versions.front()).describe(), series.example_path);
 }
 
 // Returns the option, with its value, below which the series was found.

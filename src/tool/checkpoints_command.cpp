@@ -56,8 +56,8 @@ class CheckpointLister {
       const bool is_voided = series.confirmed_versions.contains(version) && series.void_range.contains(version) &&
                              !series.rollbacks.contains(version);
       if (!is_voided && !series.has_continued_after_rollback(commit)) continue;
-      output_ << format_text("  {}: step {}, of another continuation; a resume from these disks does not use it\n",
-                             storage::format_checkpoint_name(version), commit.step);
+      output_ << format_text("  {}: {}, of another continuation; a resume from these disks does not use it\n",
+                             storage::format_checkpoint_name(version), commit.describe());
       has_problem_ |= version > series.get_last_version();
     }
   }
@@ -66,8 +66,8 @@ class CheckpointLister {
   bool list_checkpoint(const storage::CommitRecord& commit) {
     const VerifiedCheckpoint checkpoint = directory_.verify_checkpoint(commit);
     if (directory_.is_superseded(commit)) {
-      output_ << format_text("  {}: step {}, replaced by a later save during this listing\n",
-                             storage::format_checkpoint_name(commit.version), commit.step);
+      output_ << format_text("  {}: {}, replaced by a later save during this listing\n",
+                             storage::format_checkpoint_name(commit.version), commit.describe());
       return true;
     }
     std::map<int, std::vector<int>> ranks_by_loss_count;

@@ -87,6 +87,13 @@ def test_new_mpiexec_resumes_after_the_loss_of_all_nodes(image_job):
     assert_started_once(first_result, image_job.finish())
 
 
+def test_refused_start_names_the_image(image_job):
+    image_job.start(features=["lines"], interval_s=1000).wait_for_output("step 1\n")
+    image_job.run_tool("stop")
+    assert image_job.job.wait().exit_status == 75
+    assert "already holds a checkpoint (image 1 in" in image_job.start(features=["lines"]).wait().stderr
+
+
 def test_stopped_job_resumes_from_the_archive_alone(image_job, tmp_path):
     archive_options = ("--archive-dir", tmp_path / "archive")
     image_job.start(*archive_options, features=["files", "lines"], interval_s=1000).wait_for_output("step 20\n")

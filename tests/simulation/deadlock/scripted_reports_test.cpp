@@ -143,7 +143,7 @@ TEST(ScriptedReports, AWaitThatASaveCanEndIsNotSuspected) {
 TEST(StatusText, NamesALongCallThatWaitsForNoRank) {
   const WaitReport report{.duration_ms = 6000, .call = "MPIX_Checkpoint_save", .call_clauses = {{}}};
   EXPECT_TRUE(format_job_status({report}, Placement::create_even(1, 1), {0})
-                  .starts_with("1 ranks on 1 nodes: waiting for storage or the network in MPIX_Checkpoint_save\n"));
+                  .starts_with("1 rank on 1 node: waiting for storage or the network in MPIX_Checkpoint_save\n"));
 }
 
 TEST(LargeWait, ForAllPeersHasAShortReport) {

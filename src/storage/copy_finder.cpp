@@ -1,4 +1,4 @@
-#include "storage/copy_survey.h"
+#include "storage/copy_finder.h"
 
 #include "base/phase_log.h"
 #include "storage/early_recovery.h"
@@ -7,7 +7,7 @@
 namespace libra::storage {
 
 // A new job leaves the disks as they are until it knows that it can resume.
-void CopySurvey::start(const CommitRecord& checkpoint, std::vector<StoredCopy> copies,
+void CopyFinder::start(const CommitRecord& checkpoint, std::vector<StoredCopy> copies,
                        std::function<void(CopyMap)> handler) {
   checkpoint_ = &checkpoint;
   handler_ = std::move(handler);
@@ -23,7 +23,7 @@ void CopySurvey::start(const CommitRecord& checkpoint, std::vector<StoredCopy> c
   });
 }
 
-void CopySurvey::record_copy(const StoredCopy& copy, CopyMap& map) {
+void CopyFinder::record_copy(const StoredCopy& copy, CopyMap& map) {
   if (copy.damage) return map.add_copies(copy.file, {.damage = copy.damage});
   context_.server.add_file(copy.file, join_path(copy.checkpoint_path, checkpoint_->get_file_name(copy.file)));
   const bool is_assigned = find_assigned_node(*checkpoint_, options_, copy.file) == options_.node_index;
@@ -31,14 +31,14 @@ void CopySurvey::record_copy(const StoredCopy& copy, CopyMap& map) {
                  {.source = options_.node_index, .count = 1, .is_in_place = copy.is_in_own_directory && is_assigned});
 }
 
-CopyMap CopySurvey::record_copies(const std::vector<StoredCopy>& copies) {
+CopyMap CopyFinder::record_copies(const std::vector<StoredCopy>& copies) {
   context_.server.clear();
   CopyMap map;
   for (const StoredCopy& copy : copies) record_copy(copy, map);
   return map;
 }
 
-void CopySurvey::prefetch_shards(const CopyMap& listing) {
+void CopyFinder::prefetch_shards(const CopyMap& listing) {
   record_phase("listed");
   std::vector<FileId> shards = checkpoint_->list_shard_files(options_.get_first_rank(), options_.get_end_rank());
   std::erase_if(shards, [&](const FileId& shard) {
@@ -52,7 +52,7 @@ void CopySurvey::prefetch_shards(const CopyMap& listing) {
   });
 }
 
-void CopySurvey::finish_part() {
+void CopyFinder::finish_part() {
   if (--open_part_count_ == 0) std::exchange(handler_, nullptr)(record_copies(std::exchange(verified_copies_, {})));
 }
 

@@ -10,9 +10,9 @@
 
 namespace libra::storage {
 
-class CopySurvey {
+class CopyFinder {
  public:
-  explicit CopySurvey(ProtocolContext& context)
+  explicit CopyFinder(ProtocolContext& context)
       : context_(context),
         options_(context.environment.options),
         verifier_(context.environment, context.store.get_cache().verified_files) {}
