@@ -302,7 +302,7 @@ The product is that of aca2bc6 in every run. A campaign has 84 jobs and 612 faul
 | direct | be47358 | seed 16 failed |
 | direct | 9b087d9 | no violation in 5,618,543 messages |
 
-All three were faults of the audit. A reviewer who had not written the corrections checked each against the records.
+All three were faults of the audit. A model that had not written the corrections checked each against the records.
 
 | Seed | Report | Cause | Correction |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # A rank's output filter was killed before it had written the end of the output
 
-**Found by** a helper (a model) who looked for intermittent tests. With `exec > >(tee log); exec ./model` as a rank, the job ended with status 0
+**Found by** a model that looked for intermittent tests. With `exec > >(tee log); exec ./model` as a rank, the job ended with status 0
 and without its last lines: in 25 of 50 runs with `tee` and 49 of 50 with `gzip`, on 4 loaded CPUs. Release 4c0c8a6 has it too.
 It settles `output_filter_is_killed_before_it_has_drained`, and made `test_forwarded_signal_spares_a_process_that_reads_the_output` intermittent.
 

@@ -26,6 +26,6 @@ the checkpoint lacks would fail every restart of a program with a log per attemp
 **Tests.** `tests/integration/test_open_rank_files.py`, `FileTreeTest.AnOpenFileKeepsItsInodeUnderEitherOfItsNames`, `FileTreeTest.AWrittenFileThatCannotKeepItsInodeIsAnErrorAndChangesNothing`.
 
 **Cases.** `restore_detaches_mapped_file_saves_stale`, `restore_detaches_open_hard_linked_file`, `restore_detaches_file_that_child_process_writes`,
-`restore_unlinks_open_file_not_in_checkpoint`, `save_after_main_thread_exit_omits_stream_buffers`, and the lead on a file that is open only for reading.
+`restore_unlinks_open_file_not_in_checkpoint`, `save_after_main_thread_exit_omits_stream_buffers`, and the suspicion about a file that is open only for reading.
 
 **Cost.** A save with rank files reads `/proc/thread-self/maps`. A restore after `MPIX_Checkpoint_get_directory` lists `/proc` with one `getpgid` per process. A child that leaves the process group is not seen.

@@ -10,4 +10,4 @@ Found by the audit and by a model's review on a later version, whose fix this is
 Tests: `diagnosis_test.cpp` in the membership simulation.
 
 The second change also settles two cases of model testers at 24d291d, `short_pause_during_node_loss_names_healthy_ranks` and `pause_during_link_cut_names_healthy_coordinator`;
-their tests are the first two in `failure_handling_test.cpp`. The lead on successive cuts of 7.5 s is left as it is: the link between those two nodes is silent for 15 s, which is a cut link.
+their tests are the first two in `failure_handling_test.cpp`. The suspicion about successive cuts of 7.5 s is left as it is: the link between those two nodes is silent for 15 s, which is a cut link.

@@ -75,7 +75,7 @@ One run each. Scatterv shows that a machine can move at least 64 MB/s.
 | Halo and sum: small faces; Juno's (floor on another cluster: 16; 47 ms) | 54; 107 ms | |
 | Sum of 8 B (floor on another cluster: 10 ms) | 27 to 35 ms | 68 ms |
 | `solver`, 30 exchanges and sums | 1.16 s | |
-| The brief's incast: 64 KiB from every rank | **17.5 s**, or 15 MB/s | |
+| The incast: 64 KiB from every rank | **17.5 s**, or 15 MB/s | |
 | Gatherv; Scatterv of 256 MiB | 7.2; 4.2 s | **24; 12 s** |
 | Split; Cartesian reorder; allgather of 16 B | 0.06; 0.07; 0.67 s | 0.5 to 2.0; 2.8; 2.4 s |
 | Alltoall of 4 B | 0.58 s | **not finished when the job was ended at 100 s** |

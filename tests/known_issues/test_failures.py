@@ -17,14 +17,12 @@ from support.waiting import wait_until
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="in cgroup v1 only the cgroup files show a frozen sleep")
 def test_a_rank_that_is_frozen_in_cgroup_v1_is_named_without_the_cgroup_files(runner):
-    """K29"""
     check_frozen_rank_without_cgroup_files(runner, 1)
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a direct link cannot return to the agent's path")
 def test_a_rank_that_lowers_its_hard_descriptor_limit_survives_a_reset(runner):
-    """K31"""
     options = ["-n", 2, "--virtual-nodes", 2, "--network", "direct"]
     result = runner.run_mpiexec(*options, get_program_path("direct_links"), "lowered_descriptor_limit", "reset")
     if result.exit_status != 0 and "has no free file descriptor" not in result.stderr:
@@ -44,7 +42,7 @@ def test_a_rank_that_ends_at_an_interrupt_is_an_error_on_other_nodes(runner, tmp
 
 @mark_timing_dependent_bug("a process without the library has no lease timer")
 def test_a_child_process_that_is_resumed_first_is_fenced(runner, tmp_path):
-    """The remainder of K11: the launcher, the agent and the rank stay paused, and the wrapper's child is resumed."""
+    """The launcher, the agent and the rank stay paused, and the wrapper's child is resumed."""
     with require_setup():
         job, child_pid = replace_node_with_child_process(runner, tmp_path)
         os.kill(job.process.pid, signal.SIGSTOP)

@@ -217,7 +217,6 @@ print '(i0)', number + 10
 
 @expect_failure("a hidden and stripped copy of the common block cannot be located")
 def test_in_place_works_in_a_stripped_private_copy_of_the_constants(project):
-    """K32"""
     statements = """
 number = 1
 call MPI_Allreduce(MPI_IN_PLACE, number, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
@@ -256,7 +255,6 @@ def test_static_array_above_2_gib_links_in_the_small_code_model(project):
 
 @expect_failure("a default INTEGER has 32 bits")
 def test_removed_address_function_reports_a_truncated_address(project):
-    """K23"""
     statements = """
 call MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN, ierror)
 call MPI_Address(number, iaddress, ierror)
