@@ -29,6 +29,13 @@ void end_stamp(const RootDirectory& root, std::uint32_t generation, std::uint32_
            root.get_path(kEndedPrefix, {generation, node_index}).c_str());
 }
 
+void reopen_stamp(const RootDirectory& root, std::uint32_t generation, std::uint32_t node_index) {
+  std::set<Interval> stamps = root.list_entries(kRunningPrefix);
+  stamps.merge(root.list_entries(kEndedPrefix));
+  if (std::ranges::count(stamps, generation, &Interval::generation) > 0)
+    touch_file(root.get_path(kRunningPrefix, {generation, node_index}));
+}
+
 ActivityStamps::ActivityStamps(const RootDirectory& root)
     : rollback_end_time_ns_(read_stamp_ns(root.get_path(kRollbackMarkerName), kToleranceNs)) {
   for (const auto& [prefix, tolerance_ns] :

@@ -1,7 +1,8 @@
 // Tells the job's changes to a file from later ones, by the clock of the file's own file system.
 //
 // A node's first record in a root creates its stamp. The agent touches the stamp while its ranks run, and renames it
-// once they have ended. Whatever is newer than all stamps of the attempt is not the job's.
+// once they have ended. Whatever is newer than all stamps of the attempt is not the job's. Ranks that continue after a
+// move change the same files, not always with a record, so their attempt also stamps the attempts that it continues.
 #pragma once
 
 #include <sys/stat.h>
@@ -19,6 +20,8 @@ inline constexpr std::chrono::seconds kStampTolerance{60};
 // Both do nothing in a root that the node's ranks have not used.
 void renew_stamp(const RootDirectory& root, std::uint32_t generation, std::uint32_t node_index);
 void end_stamp(const RootDirectory& root, std::uint32_t generation, std::uint32_t node_index);
+// Creates the node's stamp for `generation`, if any node has one in `root`. Throws Error.
+void reopen_stamp(const RootDirectory& root, std::uint32_t generation, std::uint32_t node_index);
 
 class ActivityStamps {
  public:

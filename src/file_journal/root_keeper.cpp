@@ -9,12 +9,28 @@
 
 namespace libra::file_journal {
 
+void RootKeeper::reopen_stamps() {
+  for (const RootDirectory& root : list_roots()) {
+    for (const std::uint32_t generation : continued_generations_) reopen_stamp(root, generation, node_index_);
+  }
+}
+
 void RootKeeper::renew_stamps() {
-  for (const RootDirectory& root : list_roots()) renew_stamp(root, generation_, node_index_);
+  for (const RootDirectory& root : list_roots()) {
+    for (const std::uint32_t generation : list_stamped_generations()) renew_stamp(root, generation, node_index_);
+  }
 }
 
 void RootKeeper::end_stamps() {
-  for (const RootDirectory& root : list_roots()) end_stamp(root, generation_, node_index_);
+  for (const RootDirectory& root : list_roots()) {
+    for (const std::uint32_t generation : list_stamped_generations()) end_stamp(root, generation, node_index_);
+  }
+}
+
+std::set<std::uint32_t> RootKeeper::list_stamped_generations() const {
+  std::set<std::uint32_t> generations = continued_generations_;
+  generations.insert(generation_);
+  return generations;
 }
 
 void RootKeeper::remove_checkpoint_markers() {

@@ -8,10 +8,16 @@ namespace libra::file_journal {
 // method looks for them again. A root that several nodes see is pruned by the first that claims it.
 class RootKeeper {
  public:
-  RootKeeper(JobLocation job, std::uint32_t generation, std::uint32_t node_index, History history)
-      : job_(std::move(job)), generation_(generation), node_index_(node_index), history_(std::move(history)) {}
+  RootKeeper(JobLocation job, std::uint32_t generation, std::uint32_t node_index, History history,
+             std::set<std::uint32_t> continued_generations = {})
+      : job_(std::move(job)),
+        generation_(generation),
+        node_index_(node_index),
+        history_(std::move(history)),
+        continued_generations_(std::move(continued_generations)) {}
 
   // See activity_stamps.h.
+  void reopen_stamps();
   void renew_stamps();
   void end_stamps();
   // Call it if the job turns out to have no checkpoints.
@@ -21,6 +27,7 @@ class RootKeeper {
   std::vector<KeptFile> handle_job_success();
 
  private:
+  std::set<std::uint32_t> list_stamped_generations() const;
   std::vector<RootDirectory> list_roots();
   std::vector<RootDirectory> list_owned_roots();
 
@@ -28,6 +35,7 @@ class RootKeeper {
   std::uint32_t generation_;
   std::uint32_t node_index_;
   History history_;
+  std::set<std::uint32_t> continued_generations_;              // those that a move has ended since the last checkpoint
   std::map<std::string, std::optional<bool>> root_ownership_;  // by path; nothing before the claim
   bool has_removed_earlier_roots_ = false;
 };

@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from support.buffered_files import build_cpp_program
+from support.image_job import needs_images, read_job_id
+from support.moves import drain_hosts
 from support.scripted_saves import ABORT, ScriptedJob, read_removed_files, read_tree
 from support.waiting import wait_until
 
@@ -68,6 +70,32 @@ def test_a_restart_gives_the_files_of_an_undisturbed_run(job, tmp_path, change):
     job.steps = [PREPARE, "save", CHANGES[change], "crash"]
     assert " to step 2" in job.run_job().stderr
     assert job.read_files() == run_without_libra(job, tmp_path / "reference")
+
+
+def run_with_move(job, agent_events, steps_before, steps_after):
+    gate_path = job.directory.parent / "gate"
+    job.steps = [PREPARE, "save", *steps_before, f"gate={gate_path}", *steps_after]
+    process = job.start_job("--spare-nodes", 1)
+    process.wait_for_output("waiting at the gate", job.rank_count)
+    agent_events.wait_for_members(3)
+    drain_hosts(job.runner, read_job_id(process.find_rank(0).parent_pid), "node-1")
+    gate_path.touch()
+    return process.wait()
+
+
+@needs_images
+@pytest.mark.parametrize("later_change", ["0:echo later >> moved", "0:touch -c moved table"], ids=["write", "touch"])
+def test_files_that_change_before_and_after_a_move_are_rolled_back(job, agent_events, tmp_path, later_change):
+    result = run_with_move(job, agent_events, ["0:mv log moved; echo 6 >> table"], [later_change, "crash"])
+    assert result.exit_status == 0 and " to step 2" in result.stderr, result
+    assert job.read_files() == run_without_libra(job, tmp_path / "reference")
+
+
+@needs_images
+def test_a_change_after_the_end_of_a_job_that_has_moved_refuses_the_resume(job, agent_events):
+    assert run_with_move(job, agent_events, ["0:echo later >> log"], [ABORT]).exit_status == 3
+    change_later(job.directory / "log", "user\n")
+    assert "modified it since the job ended" in job.get_refusal()
 
 
 def test_keeps_what_it_removes_until_later_checkpoints(job):

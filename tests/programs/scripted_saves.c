@@ -1,11 +1,12 @@
-/* Runs each argument as one step. It is "save", "isave", "wait", "barrier", "crash", or "RANK:SHELL_COMMAND", where
-   RANK may be *. The step number of a save is its position. "crash" kills rank 0 in the job's first attempt, unless
-   NO_CRASH is set. With NO_CHECKPOINTS the program makes no checkpoint call. */
+/* Runs each argument as one step. It is "save", "isave", "wait", "barrier", "crash", "gate=PATH", which waits for that
+   file, or "RANK:SHELL_COMMAND", where RANK may be *. The step number of a save is its position. "crash" kills rank 0
+   in the job's first attempt, unless NO_CRASH is set. With NO_CHECKPOINTS the program makes no checkpoint call. */
 #include <mpix.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 static void run_command(const char* argument, int rank) {
   const char* command = strchr(argument, ':') + 1;
@@ -34,6 +35,10 @@ int main(int argc, char** argv) {
       MPI_Wait(&request, MPI_STATUS_IGNORE);
     } else if (strcmp(argument, "barrier") == 0) {
       MPI_Barrier(MPI_COMM_WORLD);
+    } else if (strncmp(argument, "gate=", 5) == 0) {
+      puts("waiting at the gate");
+      fflush(stdout);
+      while (access(argument + 5, F_OK) != 0) usleep(10000);
     } else if (strcmp(argument, "crash") == 0) {
       MPI_Barrier(MPI_COMM_WORLD);
       if (rank == 0 && atoi(getenv("LIBRA_RESTART_COUNT")) == 0 && getenv("NO_CRASH") == NULL) raise(SIGKILL);

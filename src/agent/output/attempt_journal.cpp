@@ -118,7 +118,9 @@ void AttemptJournal::continue_files(const std::set<std::uint32_t>& continued_gen
     if (!history.is_start())
       history.last_boundaries[generation] = storage::get_save_number(storage::compose_final_version(generation));
   }
-  keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, std::move(history));
+  keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, std::move(history),
+                                         continued_generations);
+  post_operation(&RootKeeper::reopen_stamps);
   start_keeper();
 }
 
