@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import random
+import re
 import shutil
 from pathlib import Path
 
@@ -206,7 +207,9 @@ def test_host_file_beyond_the_memory_limit_is_carried_and_stored_once(image_job,
     resume_to_end(image_job, *options, **model_options)
     with history.open("rb") as file:
         file.seek(260 * MEBIBYTE)
-        assert file.read() == tail
+        assert file.read(MEBIBYTE) == tail
+        step_count = int(re.search(r"finished (\d+) steps", image_job.job.read_stdout())[1])
+        assert len(file.read()) == step_count * 4096
 
 
 @pytest.mark.parametrize("event", ["change", "restart"])

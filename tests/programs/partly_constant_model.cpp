@@ -3,7 +3,8 @@
 // exists. Once DIRECTORY/change exists, no part is constant. While DIRECTORY/idle exists, the ranks sleep.
 //
 //   saves    the ranks save their own checkpoint after every step
-//   history  rank 0 writes 1 MiB per step into a ring of 32 in DIRECTORY/history, and the step into its first word
+//   history  in each step rank 0 writes 1 MiB into a ring of 32 in DIRECTORY/history and the step into its first word,
+//            and appends 4 KiB. The file must exist and be larger than the ring
 //   peaks    every fourth step needs as much memory again for a moment
 #include <fcntl.h>
 #include <mpi.h>
@@ -74,6 +75,7 @@ void use_temporary_memory(std::size_t word_count) {
 
 // The ring bounds the bytes that change between two images, however long a save takes.
 constexpr std::int64_t kHistoryRecordCount = 32;
+constexpr off_t kAppendedByteCount = 4096;
 
 off_t locate_record(std::int64_t step) { return (1 + step % kHistoryRecordCount) << 20; }
 
@@ -82,6 +84,8 @@ void write_history(int file, std::int64_t step) {
   record.write_words(step);
   require(::pwrite(file, record.words.data(), 1 << 20, locate_record(step)) == 1 << 20, "size of a write");
   require(::pwrite(file, &step, sizeof step, 0) == sizeof step, "size of a write");
+  ::lseek(file, 0, SEEK_END);
+  require(::write(file, record.words.data(), kAppendedByteCount) == kAppendedByteCount, "size of an append");
 }
 
 void check_history(int file, std::int64_t step_count) {
@@ -89,6 +93,12 @@ void check_history(int file, std::int64_t step_count) {
   for (record.step = std::max<std::int64_t>(1, step_count - kHistoryRecordCount + 1); record.step <= step_count;
        ++record.step) {
     require(::pread(file, record.words.data(), 1 << 20, locate_record(record.step)) == 1 << 20, "size of the history");
+    record.check_words();
+  }
+  record.words.resize(kAppendedByteCount / sizeof record.words[0]);
+  ::lseek(file, -step_count * kAppendedByteCount, SEEK_END);
+  for (record.step = 1; record.step <= step_count; ++record.step) {
+    require(::read(file, record.words.data(), kAppendedByteCount) == kAppendedByteCount, "size of the history");
     record.check_words();
   }
 }
@@ -114,7 +124,7 @@ int main(int argument_count, char** arguments) {
     MPIX_Checkpoint_restore(&step, &is_found);
   }
   const bool has_history = features.contains("history") && rank == 0;
-  const int history = has_history ? ::open((directory + "/history").c_str(), O_RDWR | O_CREAT, 0600) : -1;
+  const int history = has_history ? ::open((directory + "/history").c_str(), O_RDWR) : -1;
   MPI_Barrier(MPI_COMM_WORLD);
   if (rank == 0) std::printf("started at step %ld\n", static_cast<long>(variable.step));
 
