@@ -157,6 +157,8 @@ bool RankSignals::defer_exit(int local_index, std::optional<int> wait_status) {
   const bool is_job_signal = is_termination_signal(signal_number) || is_user_signal(signal_number);
   if (!is_job_signal && !is_interrupted() && !is_exit_after_user_signal(*wait_status)) return false;
   const RankStatus& status = segments_.get_rank_status(local_index);
+  // Without a wrapper the program itself has exited. The search would read /proc for every rank of the node.
+  if (status.pid.load() == processes_.get_pid(local_index)) return false;
   const pid_t program_pid = find_mpi_process(::getpid(), status);
   if (program_pid == 0 || program_pid == ::getpid()) return false;
   // A wrapper usually exits after its program, whose pid in a container may also be that of another rank's program.
