@@ -34,6 +34,10 @@ Each rank stores checksums of the small files that it read at its start. A point
 modification times with the checkpoint's would miss an edit during the run. So each section also has checksums of the paths that its rank wrote, and `--resume-or-start` takes two
 rounds: the changed inputs, then those of them that any rank wrote. It follows the rollback, because a file may have been written for the first time after the checkpoint.
 
+## A restarted program that truncates a carried file
+On a new disk it got no `NAME.before-restart-N`, because the journal's marker for the open file stayed on the lost one, so the history was gone two saves later. The output section says which files were open, and the journal
+now takes those as marked (`test_keeps_an_open_file_that_the_resumed_program_truncates_on_another_disk`). Marking every carried file would leave a copy and a warning for each status or restart file that a model rewrites.
+
 ## Open
-- A restarted program that truncates a carried file on a new host gets no `NAME.before-restart-N`: the journal's note that the file was open stayed on the lost disk. The checkpoint still has the bytes until the second save after it.
+- The same for a closed file that had grown. The section would need a flag for that. Expected to fail: `test_a_growing_file_that_is_created_afresh_on_another_disk_is_kept`.
 - `libra checkpoints --extract` skips the section.

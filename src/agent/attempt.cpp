@@ -439,6 +439,7 @@ void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   if (!result.error.empty() && roster_.move) return abandon_move(result.error);
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   if (!roster_.move && images_->find_restoration() != nullptr) return images_->find_restoration()->provide_files();
+  journal_.set_carried_open_paths(result.open_paths);
   agent_.processes.journal_descriptor = journal_.get_state_descriptor();
   end_pause_phase(PausePhase::kStorage);
   if (roster_.move) agent_.moves.get_transfers().release_memory(roster_.move->id);

@@ -62,12 +62,12 @@ bool starts_with_file(const std::string& path, const File& prefix) {
 
 // The records are read after the files, so they cover whatever the ranks have changed during the copies.
 std::vector<KeptFile> keep_files_of_restart(const RootDirectory& root, const JobLocation& job, Interval checkpoint,
-                                            Interval first_interval) {
+                                            Interval first_interval, const std::set<std::string>& open_paths) {
   const UndoPlan interval_plan = read_undo_plan(root, {first_interval}, job);
   std::map<std::string, std::uint64_t> inodes;
   for (const std::string& path : interval_plan.list_paths()) {
-    if (!find_status(
-            format_text("{}/{}{:x}", root.get_path(kOpenFilesPrefix, checkpoint), kPathLogPrefix, hash_path(path))))
+    if (!open_paths.contains(path) && !find_status(format_text("{}/{}{:x}", root.get_path(kOpenFilesPrefix, checkpoint),
+                                                               kPathLogPrefix, hash_path(path))))
       continue;
     if (const std::optional<std::uint64_t> inode = find_destroyed_file(interval_plan, path)) inodes[path] = *inode;
   }
@@ -139,7 +139,8 @@ void record_pruning(const RootDirectory& root, const std::set<Interval>& interva
 
 }  // namespace
 
-std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobLocation& job, const History& history) {
+std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobLocation& job, const History& history,
+                                           const std::set<std::string>& open_paths) {
   std::vector<KeptFile> kept_files;
   const std::set<Interval> checked_intervals = root.list_entries(kCheckedPrefix);
   for (const Interval interval : root.list_entries(kIntervalPrefix)) {
@@ -148,8 +149,9 @@ std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobL
         checked_intervals.contains(interval))
       continue;
     const Interval checkpoint{std::prev(entry)->first, std::prev(entry)->second};
-    if (root.list_entries(kOpenFilesPrefix).contains(checkpoint))
-      std::ranges::move(keep_files_of_restart(root, job, checkpoint, interval), std::back_inserter(kept_files));
+    if (!open_paths.empty() || root.list_entries(kOpenFilesPrefix).contains(checkpoint))
+      std::ranges::move(keep_files_of_restart(root, job, checkpoint, interval, open_paths),
+                        std::back_inserter(kept_files));
     touch_file(root.get_path(kCheckedPrefix, interval));
   }
   return kept_files;

@@ -14,8 +14,10 @@ struct KeptFile {
 // A program that restarts from the top may create its output afresh. For each file that was open for writing or growing
 // at a checkpoint, and that the first interval after a restart from there has truncated, replaced or removed, this
 // writes the earlier contents to "PATH.before-restart-N". Ranks may run meanwhile. `history` includes those first
-// intervals. Returns the copies that this call has made.
-std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobLocation& job, const History& history);
+// intervals. `open_paths` count as open even if `root` has no marker for them. Returns the copies that this call has
+// made.
+std::vector<KeptFile> keep_truncated_files(const RootDirectory& root, const JobLocation& job, const History& history,
+                                           const std::set<std::string>& open_paths);
 
 // Call it after keep_truncated_files, with the boundary of the oldest checkpoint that a job can resume from.
 void prune_root(const RootDirectory& root, Interval oldest_boundary);

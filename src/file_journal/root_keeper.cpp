@@ -42,7 +42,7 @@ std::vector<KeptFile> RootKeeper::handle_confirmation(History history, Interval 
   history_ = std::move(history);
   std::vector<KeptFile> kept_files;
   for (const RootDirectory& root : list_owned_roots()) {
-    std::ranges::move(keep_truncated_files(root, job_, history_), std::back_inserter(kept_files));
+    std::ranges::move(keep_truncated_files(root, job_, history_, carried_open_paths_), std::back_inserter(kept_files));
     prune_root(root, oldest_boundary);
   }
   if (std::exchange(has_removed_earlier_roots_, true)) return kept_files;
@@ -61,7 +61,7 @@ std::vector<KeptFile> RootKeeper::handle_job_success() {
     if (history_.is_start()) {
       remove_root(root, false);
     } else {
-      std::ranges::move(keep_truncated_files(root, job_, history), std::back_inserter(kept_files));
+      std::ranges::move(keep_truncated_files(root, job_, history, carried_open_paths_), std::back_inserter(kept_files));
     }
   }
   return kept_files;

@@ -22,6 +22,9 @@ class RootKeeper {
   void end_stamps();
   // Call it if the job turns out to have no checkpoints.
   void remove_checkpoint_markers();
+  // Takes the files that the checkpoint carries and that were open at its save. A root on another disk has no marker
+  // for them.
+  void set_carried_open_paths(std::set<std::string> paths) { carried_open_paths_ = std::move(paths); }
   // Both return the results of keep_truncated_files.
   std::vector<KeptFile> handle_confirmation(History history, Interval oldest_boundary);
   std::vector<KeptFile> handle_job_success();
@@ -35,7 +38,8 @@ class RootKeeper {
   std::uint32_t generation_;
   std::uint32_t node_index_;
   History history_;
-  std::set<std::uint32_t> continued_generations_;              // those that a move has ended since the last checkpoint
+  std::set<std::uint32_t> continued_generations_;  // those that a move has ended since the last checkpoint
+  std::set<std::string> carried_open_paths_;
   std::map<std::string, std::optional<bool>> root_ownership_;  // by path; nothing before the claim
   bool has_removed_earlier_roots_ = false;
 };

@@ -226,6 +226,16 @@ std::map<std::string, std::string> OutputRestorer::list_changed_inputs() const {
   return paths;
 }
 
+std::set<std::string> OutputRestorer::list_open_paths() const {
+  std::set<std::string> paths;
+  for (const auto& [rank, section] : sections_) {
+    for (const auto& [path, file] : section.record.host_files) {
+      if (file.is_open) paths.insert(path);
+    }
+  }
+  return paths;
+}
+
 bool OutputRestorer::has_written(const std::string& path) const {
   return std::ranges::any_of(sections_, [checksum = compute_path_checksum(path)](const auto& entry) {
     return entry.second.record.inputs.written_path_checksums.contains(checksum);

@@ -22,6 +22,8 @@ class OutputRestorer {
   // The inputs that exist with other contents than the ranks have read: their paths then, and now. An input below the
   // working directory moves with that.
   std::map<std::string, std::string> list_changed_inputs() const;
+  // The files on a host's own disk that were open for writing at the save.
+  std::set<std::string> list_open_paths() const;
   bool has_written(const std::string& path) const;
   // For the OutputTracker of `rank`.
   OutputHistory get_history(int rank, bool are_inputs_read_again) const;

@@ -360,3 +360,15 @@ class TestFullDisk:
         job.run_resume()
         assert job.read_files() == {"log": "early\nlater\n"}
         assert [path.read_text() for path in job.directory.glob(".libra-journal-*/removed-*/log")] == [files["log"]]
+
+
+def test_keeps_an_open_file_that_the_resumed_program_truncates_on_another_disk(job, tmp_path):
+    script = 'test -z "$CONTINUE" || : > history; exec "$@" >> history'
+    options = ("--archive-dir", tmp_path / "archive", "sh", "-c", script, "sh")
+    job.rank_count, job.steps = 1, ["0:echo first", "save", ABORT, "0:echo second", "save"]
+    job.run_job(*options, expected_status=3)
+    shutil.rmtree(job.directory)
+    job.directory.mkdir()
+    result = job.run_resume("--resume", *options)
+    assert job.read_files() == {"history": "second\n", "history.before-restart-1": "first\n"}
+    assert "history.before-restart-1" in result.stderr

@@ -124,6 +124,14 @@ void AttemptJournal::continue_files(const std::set<std::uint32_t>& continued_gen
   start_keeper();
 }
 
+void AttemptJournal::set_carried_open_paths(const std::set<std::string>& paths) {
+  if (!keeper_ || paths.empty()) return;
+  job_journal_.thread.post_task([keeper = keeper_, paths] {
+    keeper->set_carried_open_paths(paths);
+    return nullptr;
+  });
+}
+
 void AttemptJournal::start_keeper() {
   job_journal_.thread.set_success_task(create_keeper_task(&RootKeeper::handle_job_success));
   stamp_timer_.start_after(file_journal::kStampInterval);

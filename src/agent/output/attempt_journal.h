@@ -43,6 +43,8 @@ class AttemptJournal {
   // makes checkpoint calls. Throws Error.
   void continue_files(const std::set<std::uint32_t>& continued_generations,
                       const std::map<int, std::set<std::string>>& changed_paths);
+  // See RootKeeper.
+  void set_carried_open_paths(const std::set<std::string>& paths);
   void stop_rollback() { rollback_.cancel(); }
   bool is_changing_files() const { return rollback_.is_changing_files(); }
 

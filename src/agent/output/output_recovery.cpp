@@ -148,10 +148,11 @@ void OutputRecovery::restore_files() {
   if (!failure_) failure_ = storage::capture_failure([&] { write_files(messages); });
   const std::string prefix =
       format_text("cannot restore the output files on node {}", node_.get_options().get_node_number());
-  node_.get_journal_reducer().start_round(storage::add_prefix(failure_, prefix),
-                                          [this, messages](const storage::Outcome& failure) {
-                                            handler_({failure ? failure->text : "", messages});
-                                          });
+  node_.get_journal_reducer().start_round(
+      storage::add_prefix(failure_, prefix), [this, messages](const storage::Outcome& failure) {
+        handler_({failure ? failure->text : "", messages,
+                  is_image_ ? std::set<std::string>() : restorer_.list_open_paths()});
+      });
 }
 
 }  // namespace libra
