@@ -13,6 +13,8 @@ has replaced is listed as such. An archive that is passed as `--checkpoint-dir` 
 The case of the running job still failed in 1 of 6 runs. A node that was about to write its commit record had none at the read, and
 had one at the listing that was to tell a deleted file from a damaged one. A listed file is now read once more.
 
+**Open.** `--extract` on a running job failed with `No such file` in 11 of 384 runs. Opening all files first would take a descriptor per rank. Expected to fail: `test_an_extraction_survives_later_saves`.
+
 **Tests.** `tests/integration/test_checkpoint_listing.py`.
 
 **Cases.** `extract_step_with_leading_zero_is_octal`, `extract_rejects_listed_given_up_checkpoint`,

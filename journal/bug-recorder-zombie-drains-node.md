@@ -9,4 +9,4 @@ slurmstepd then killed the group, and the recorder's zombie kept it alive.
 
 **Test.** `test_a_task_that_fails_before_its_recorder_runs_leaves_no_zombie` delays the recorder by 1 s.
 
-**What remains.** A task that is killed within those milliseconds can still leave the zombie.
+**What remains.** A task that is killed within those milliseconds can still leave the zombie. Expected to fail: `test_a_task_that_is_killed_before_its_recorder_runs_leaves_no_zombie`.

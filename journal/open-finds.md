@@ -7,4 +7,3 @@ Not diagnosed:
   On a moderately loaded one, 12 of 12 cuts took 8.09 to 8.13 s and passed; longer cuts passed up to 9.33 s and failed from 9.73 s. So the test's three `nft` calls or the agents were over 1 s late, and the logs do not say which. The test no longer depends on those calls (`bug-races-in-fault-tests.md`).
 - At 773da82, with a load average of 240, the audit's `stall_most_disks` missed its warning. The slow job began its next save 18 s into the 25 s of the fault, so no disk operation lasted the 10 s after which a warning is due. The scenario is unchanged.
 - At f6eb848, a model tester saw a `setsid` daemon of a rank write after the restart that followed a `kill -9` of its agent: in 2 runs on a loaded machine, and in none of 15 later ones. docs/fencing.md excludes daemons.
-- `libra checkpoints --extract` on a running job failed with `No such file` in 11 of 384 runs while moved shards were deleted, against 7 of 347 at 3532a2f. The plain listing never failed.

@@ -12,9 +12,10 @@ import pytest
 
 from support.daemons import run_slurm
 from support.known_issues import mark_timing_dependent_bug, require_setup
-from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path
+from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path, is_sanitized_build
 from support.processes import read_process_info
-from support.supervised import TRAPPING_WRAPPER
+from support.supervised import SUPERVISED, TRAPPING_WRAPPER
+from support.toolchain import run_checked
 from support.waiting import wait_until
 
 
@@ -106,3 +107,32 @@ def test_an_endless_filter_with_a_slow_reader_is_killed(runner, tmp_path):
     script = 'timeout 5 "$@" | while [ -n "$(head -c 65536)" ]; do sleep 0.1; done; exit "${PIPESTATUS[0]}"'
     command = [get_tool_path("mpiexec"), "--grace-period", 2, "bash", "-c", rank_script]
     assert runner.run_command("bash", "-c", script, "bash", *command, cwd=tmp_path).exit_status == 0
+
+
+# The recorder kills its task before it leaves the task's process group.
+KILLING_RECORDER_SOURCE = """
+#include <signal.h>
+#include <string.h>
+#include <unistd.h>
+__attribute__((constructor)) static void kill_task(int argument_count, char** arguments) {
+  if (argument_count != 3 || strcmp(arguments[1], "--record-signals") != 0) return;
+  while (kill(getpgrp(), SIGKILL) == 0) usleep(10000);
+  sleep(10);
+}
+"""
+
+
+@pytest.mark.large
+@pytest.mark.slow
+@pytest.mark.skipif(is_sanitized_build(), reason="a sanitizer must be the first library")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slurmstepd does not reap the signal recorder")
+def test_a_task_that_is_killed_before_its_recorder_runs_leaves_no_zombie(runner, tmp_path):
+    (tmp_path / "kill.c").write_text(KILLING_RECORDER_SOURCE)
+    variables = [f"LD_PRELOAD={tmp_path}/kill.so", f"LIBRA_OPTIONS=--checkpoint-dir {tmp_path}/saves"]
+    command = ["srun", "--mpi=pmi2", "env", *variables, SUPERVISED, "identity"]
+    with require_setup():
+        run_checked(runner, "cc", "-shared", "-fPIC", "kill.c", "-o", "kill.so", cwd=tmp_path)
+        with tempfile.TemporaryDirectory() as directory, run_slurm(Path(directory)) as slurm:
+            result = runner.run_command(*command, environment=slurm, timeout_s=180)
+        assert "Killed" in result.stderr or "slurmstepd" in result.stderr, result
+    assert "slurmstepd" not in result.stderr
