@@ -191,7 +191,8 @@ void select_checkpoint(const ScanResult& scan, const NodeOptions& options, Recov
 }
 
 std::string format_step_hint(const CommitRecord& checkpoint) {
-  return format_text("; to go back to step {0}, pass --allow-older-checkpoint or --resume-from {0}", checkpoint.step);
+  return format_text("; to go back to {}, pass --allow-older-checkpoint or --resume-from {}", checkpoint.describe(),
+                     checkpoint.step);
 }
 
 }  // namespace libra::storage

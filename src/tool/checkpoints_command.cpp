@@ -45,8 +45,9 @@ class CheckpointLister {
     list_other_continuations(series);
     for (const storage::Version version : series.list_retained_versions()) {
       if (!series.commits.contains(version)) continue;
-      output_ << format_text("  {0}: step {1}, given up; --resume-from {1} returns to it until the next save\n",
-                             storage::format_checkpoint_name(version), series.commits.at(version).step);
+      const storage::CommitRecord& commit = series.commits.at(version);
+      output_ << format_text("  {}: {}, given up; --resume-from {} returns to it until the next save\n",
+                             storage::format_checkpoint_name(version), commit.describe(), commit.step);
     }
   }
 
