@@ -162,8 +162,10 @@ class Agent : public MembershipHost {
     post_attempt_command([this, roster, spares] {
       // A vacated host's sockets for `libra` would get no answer.
       if (attempt_ && (roster.move || attempt_->get_ranks().is_holding_ranks()) && attempt_->have_ranks_ended() &&
-          std::ranges::count(roster.nodes, membership_->get_own_member()) == 0)
+          std::ranges::count(roster.nodes, membership_->get_own_member()) == 0) {
+        if (const auto commands = attempt_->release_image_commands(roster)) commands->redirect_clients();
         attempt_.reset();
+      }
       report_departure(roster);
       moves_.handle_members(roster, spares);
       if (checkpoint_service_)
@@ -250,7 +252,8 @@ class Agent : public MembershipHost {
                   membership_->send_notice(recipient, encode(Notice(notice)));
                 },
             .get_own_member = [this] { return membership_->get_own_member(); },
-            .on_dismissed = [this] { is_drained_ = true; }};
+            .on_dismissed = [this] { is_drained_ = true; },
+            .print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); }};
   }
 
   // In join mode the output of this host's ranks would otherwise end without a reason.
@@ -268,7 +271,7 @@ class Agent : public MembershipHost {
     const Member& self = membership_->get_own_member();
     if (!checkpoint_service_ || job_.max_restarts == 0 || !attempt_ || !attempt_->is_running()) return on_failure();
     moves_.request_move({{{self}}, true, "SIGTERM"}, [this, on_failure](const MoveResult& result) {
-      if (result.has_succeeded) return;
+      if (result.has_succeeded || result.is_unconfirmed) return;
       send_to_launcher(Diagnostic{format_text("cannot move the ranks off {}: {}", get_host_name(), result.text)});
       on_failure();
     });
@@ -356,7 +359,7 @@ class Agent : public MembershipHost {
                        std::bind_front(&Agent::leave_job, this), first_attempt_time_,
                        std::bind_front(&Agent::report_pending_output, this), journal_, output_sync_,
                        [this] { send_to_launcher(FinalImageNotice()); }, stop_scheduler_, moves_, slow_hosts_, fabric_},
-          roster, node_index, std::move(held_ranks));
+          roster, node_index, std::move(held_ranks), attempt_ ? attempt_->release_image_commands(roster) : nullptr);
       if (is_suspended_) attempt_->get_ranks().send_signal(SIGSTOP, true);
     } catch (const Error& error) {
       if (roster.move) processes_->kill_remaining_processes();

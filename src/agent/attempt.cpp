@@ -50,7 +50,8 @@ NodeConfiguration create_node_configuration(const AgentContext& agent, const Ros
 
 }  // namespace
 
-Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks)
+Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks,
+                 std::unique_ptr<ImageCommandServer> image_commands)
     : agent_(agent),
       roster_(std::move(roster)),
       profiler_(agent.first_attempt_time),
@@ -89,7 +90,7 @@ Attempt::Attempt(const AgentContext& agent, Roster roster, int node_index, std::
                                agent.processes,
                                *agent.checkpoint_service,
                                std::bind_front(read_path_uses, std::ref(path_use_reader_))};
-    images_.emplace(context, links_, create_image_handlers());
+    images_.emplace(context, links_, std::move(image_commands), create_image_handlers());
     move_rounds_.emplace(
         MoveRounds::Dependencies{context, *images_, agent.moves, agent.membership, agent.output_sync,
                                  [read_path_uses] {
@@ -120,6 +121,11 @@ std::optional<HeldRanks> Attempt::release_held_ranks(const Roster& next_roster) 
   for (const NodeSegment& segment : segments_.get_nodes()) segments.push_back(reattach_segment(segment));
   return HeldRanks{std::move(segments), ranks_.release_ranks(), images_->get_channels().release_ranks(),
                    link_broker_.release_ranks(), journal_.release_state_file()};
+}
+
+std::unique_ptr<ImageCommandServer> Attempt::release_image_commands(const Roster& next_roster) {
+  const bool is_continued = next_roster.move && next_roster.get_restart_count() == roster_.get_restart_count();
+  return is_continued ? images_->release_commands() : nullptr;
 }
 
 void Attempt::adopt_ranks(HeldRanks ranks) {

@@ -59,12 +59,15 @@ struct AgentContext {
 class Attempt {
  public:
   // Prepares storage, then starts the ranks or continues `held_ranks`. Throws Error if the node lacks a resource.
-  Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks);
+  Attempt(const AgentContext& agent, Roster roster, int node_index, std::optional<HeldRanks> held_ranks,
+          std::unique_ptr<ImageCommandServer> image_commands);
   ~Attempt();
 
   // Returns the ranks that this attempt holds for the move of `next_roster`, if any. Then only destroy it. Throws
   // Error.
   std::optional<HeldRanks> release_held_ranks(const Roster& next_roster);
+  // The same for the clients of `libra save` and `libra stop`.
+  std::unique_ptr<ImageCommandServer> release_image_commands(const Roster& next_roster);
 
   void renew_lease(const Lease& lease);
   void stop(const StopCause& cause);

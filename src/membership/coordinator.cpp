@@ -203,9 +203,9 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
   restart_deadline_ = std::min(restart_deadline_.value_or(deadline), deadline);
   if (!has_ended && runtime_.get_time() < *restart_deadline_) return;
 
-  record_phase("all_ended");
+  if (!std::exchange(has_recorded_end_, true)) record_phase("all_ended");
   JobOutcome outcome = summarize_attempt(view_, cause, list_results());
-  append_line(outcome.text, format_further_failures(cause));
+  append_line(outcome.text, format_further_failures(planner, cause));
   if (cause.kind != StopKind::kFailure || gossip_.get_stop_state().has_deadlock) {
     // Status 1 is that of an agent or a launcher which could not start the next attempt. An abort names a rank only if
     // that could not start.
@@ -232,13 +232,21 @@ void Coordinator::decide_after_stop(const StopCause& cause) {
 }
 
 // An agent that exits after its ranks, or at an interrupt, is no failure of those ranks.
-std::string Coordinator::format_further_failures(const StopCause& cause) const {
+std::string Coordinator::format_further_failures(const RestartPlanner& planner, StopCause cause) const {
+  const int own_index = runtime_.get_header().sender_index;
+  std::string text;
+  for (const Verdict& loss : planner.list_unreported_losses(cause)) {
+    const StopCause failure = describe_cause_for_job(loss, view_, own_index);
+    append_line(text, failure.text);
+    std::ranges::copy(failure.failed_ranks, std::back_inserter(cause.failed_ranks));
+  }
   StopState state = gossip_.get_stop_state();
   state.cause = cause;
   std::erase_if(state.exited_members, [&](int index) {
     return cause.kind != StopKind::kFailure || statuses_->find_result(index) != nullptr;
   });
-  return describe_further_failures(state, view_, runtime_.get_header().sender_index).value_or(StopCause()).text;
+  append_line(text, describe_further_failures(state, view_, own_index).value_or(StopCause()).text);
+  return text;
 }
 
 // After an interrupt, ranks may wait for a lost node in their final save.
@@ -265,7 +273,7 @@ bool Coordinator::continue_move(const RestartPlanner& planner, Move move, const 
   std::optional<RestartPlan> plan = planner.assign_moved_nodes(move, history);
   if (!plan && move.is_reversed()) return runtime_.get_elapsed(*move_time_) < runtime_.get_silence_limit();
   if (!plan) {
-    move.error_text = "a new host has stopped answering";
+    move.error_text = "a new host has stopped answering: " + format_host_list(planner.list_absent_destinations(move));
     plan = planner.assign_moved_nodes(move, history);
   }
   if (plan && proposer_.is_idle()) start_ballot(planner, std::move(*plan), std::move(electorate), outcome);

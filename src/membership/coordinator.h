@@ -38,7 +38,7 @@ class Coordinator {
   void announce_plan(const RestartPlan& plan);
   bool should_detect_failures() const;
   void check_for_failure();
-  std::string format_further_failures(const StopCause& cause) const;
+  std::string format_further_failures(const RestartPlanner& planner, StopCause cause) const;
   RestartPlanner create_planner() const;
   bool has_quorum() const { return create_planner().find_electorate().can_form_quorum(); }
   bool have_all_ranks_succeeded() const;
@@ -69,6 +69,7 @@ class Coordinator {
   std::optional<TimePoint> move_time_;      // when the ranks of a move were first known to have ended
   std::optional<TimePoint> minority_time_;  // when a restart last lacked a quorum
   bool could_restart_ = false;              // at any time so far, with the hosts that were present
+  bool has_recorded_end_ = false;           // in the phase log
 };
 
 }  // namespace libra::membership

@@ -18,16 +18,6 @@ void append_item(std::string& text, const char* separator, const std::string& it
   text += item;
 }
 
-std::string format_host_list(const std::vector<int>& node_indices, const View& view) {
-  std::string hosts;
-  for (const int node_index : node_indices) {
-    const std::string& host_name = view.get_member(node_index).host_name;
-    if (!hosts.empty() && hosts.size() + host_name.size() > kMaxHostListLength) return hosts + ", ...";
-    append_item(hosts, ", ", host_name);
-  }
-  return hosts;
-}
-
 std::vector<int> list_named_nodes(const Verdict& verdict, const View& view, int member_index) {
   const bool names_other_side = verdict.kind == VerdictKind::kEvenSplit && verdict.node_indices.contains(member_index);
   std::vector<int> node_indices;
@@ -94,6 +84,15 @@ std::string format_node_list(const View& view, std::vector<int> node_indices) {
   return format_node_list(node_indices);
 }
 
+std::string format_host_list(const std::vector<Member>& members) {
+  std::string hosts;
+  for (const Member& member : members) {
+    if (!hosts.empty() && hosts.size() + member.host_name.size() > kMaxHostListLength) return hosts + ", ...";
+    append_item(hosts, ", ", member.host_name);
+  }
+  return hosts;
+}
+
 void append_line(std::string& text, const std::string& line) { append_item(text, "\n", line); }
 
 StopCause describe_cause(const Cause& cause, const View& view, int member_index) {
@@ -103,13 +102,15 @@ StopCause describe_cause(const Cause& cause, const View& view, int member_index)
   const Placement& placement = view.roster.placement;
   StopCause described;
   described.failure_kind = verdict.kind == VerdictKind::kLinkCut ? FailureKind::kCutLink : FailureKind::kLostNode;
+  std::vector<Member> hosts;
   for (const int node_index : node_indices) {
+    hosts.push_back(view.get_member(node_index));
     for (int rank = placement.get_first_rank(node_index); rank < placement.get_first_rank(node_index + 1); ++rank) {
       described.failed_ranks.push_back(rank);
     }
   }
   described.text = format_text("{} failed: {} ({}) {}", format_rank_list(described.failed_ranks, kMaxRankListLength),
-                               format_node_list(view, node_indices), format_host_list(node_indices, view),
+                               format_node_list(view, node_indices), format_host_list(hosts),
                                describe_finding(verdict, member_index));
   return described;
 }

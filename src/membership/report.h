@@ -8,6 +8,7 @@ namespace libra::membership {
 // Returns "node 2" or "nodes 0,4-7", or an empty string for no nodes.
 std::string format_node_list(const std::vector<int>& node_numbers);
 std::string format_node_list(const View& view, std::vector<int> node_indices);
+std::string format_host_list(const std::vector<Member>& members);
 
 void append_line(std::string& text, const std::string& line);
 

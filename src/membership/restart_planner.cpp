@@ -24,6 +24,24 @@ std::vector<int> RestartPlanner::list_unavailable_nodes() const {
   return node_indices;
 }
 
+// The nodes that a minority does not hear may be healthy, and its restart timeout lists them.
+std::vector<Verdict> RestartPlanner::list_unreported_losses(const StopCause& cause) const {
+  if (cause.kind != StopKind::kFailure || runtime_.options.max_restarts == 0 || !find_electorate().can_form_quorum())
+    return {};
+  const Placement& placement = view_.roster.placement;
+  std::vector<int> named_rank_counts(view_.get_node_count());
+  for (const int rank : cause.failed_ranks) ++named_rank_counts[placement.get_node_index(rank)];
+  std::vector<Verdict> losses{{VerdictKind::kExited}, {VerdictKind::kMinority}};
+  for (const int index : list_unavailable_nodes()) {
+    if (!is_lost(index) || named_rank_counts[index] >= placement.get_local_rank_count(index)) continue;
+    Verdict& loss = has_exited(index) ? losses.front() : losses.back();
+    loss.node_indices.insert(index);
+    loss.silence_s = std::max(loss.silence_s, convert_to_seconds(statuses_.get_silence(index)));
+  }
+  std::erase_if(losses, [](const Verdict& loss) { return loss.node_indices.empty(); });
+  return losses;
+}
+
 Electorate RestartPlanner::find_electorate() const {
   Electorate electorate{view_.get_member_count()};
   // Each side of an even split may have taken over an address of the other, but only one has the last member.
@@ -198,6 +216,15 @@ std::optional<RestartPlan> RestartPlanner::assign_moved_nodes(const Move& move, 
   for (const auto& [number, member] : plan.hosts.replacements)
     plan.history.silent_incarnations.erase(member.incarnation);
   return plan;
+}
+
+std::vector<Member> RestartPlanner::list_absent_destinations(const Move& move) const {
+  const std::deque<Member> standbys = list_candidates();
+  std::vector<Member> hosts;
+  for (const auto& [number, member] : move.change.replacements) {
+    if (std::ranges::count(standbys, member.incarnation, &Member::incarnation) == 0) hosts.push_back(member);
+  }
+  return hosts;
 }
 
 // Faults on most hosts have a common cause.

@@ -19,6 +19,8 @@ class RestartPlanner {
   bool has_attempt_ended() const;
   // The nodes that cannot run the next attempt now.
   std::vector<int> list_unavailable_nodes() const;
+  // The verdicts on the nodes that a restart must replace although `cause` does not name all of their ranks.
+  std::vector<Verdict> list_unreported_losses(const StopCause& cause) const;
   Electorate find_electorate() const;
   // Whether so many members have accepted the attempt's success that no plan can be chosen.
   bool is_success_final() const;
@@ -33,6 +35,8 @@ class RestartPlanner {
   bool can_ranks_continue(const Move& move) const;
   // Returns the plan for `move`, or nothing if one of its hosts is not present.
   std::optional<RestartPlan> assign_moved_nodes(const Move& move, const RestartHistory& history) const;
+  // The new hosts of `move` that are not present.
+  std::vector<Member> list_absent_destinations(const Move& move) const;
   // The spares that do not answer, but have been silent too briefly to count as lost.
   std::vector<Member> list_suspected_spares() const;
   bool has_undecided_spare() const;

@@ -33,7 +33,7 @@ void LayerWriter::store_shards() {
 }
 
 void LayerWriter::check_is_not_abandoned() const {
-  if (is_abandoned_) throw_error(ErrorClass::kOther, "the save was abandoned");
+  if (is_abandoned_) throw_error(ErrorClass::kOther, "{}", kAbandonedSaveText);
 }
 
 void LayerWriter::hash_shards(bool is_sample, Continuation continuation) {

@@ -16,6 +16,9 @@
 
 namespace libra::storage {
 
+// The text of an abandoned save's failure ends with this.
+inline constexpr std::string_view kAbandonedSaveText = "the save was abandoned";
+
 class LayerWriter {
  public:
   // The digests of the report are those of the shards, and its fragment sets those of the top layer.

@@ -22,10 +22,7 @@ std::pair<std::string, ControlSocket> connect_to_job(JobSocketKind kind, const s
               job_id.empty() ? "" : job_id + ' ');
 }
 
-// `missing_result` and `failure` complete the texts of the errors.
-void run_job_command(JobSocketKind kind, const std::string& job_id, ByteView request, const char* missing_result,
-                     const char* failure, std::ostream& output) {
-  auto [id, socket] = connect_to_job(kind, job_id);
+std::optional<ImageCommandResult> send_request(ControlSocket& socket, ByteView request) {
   socket.send_message(ControlService::kCheckpoint, request);
   std::optional<ControlMessage> reply;
   while (!reply && !socket.is_closed()) {
@@ -33,22 +30,35 @@ void run_job_command(JobSocketKind kind, const std::string& job_id, ByteView req
     ::poll(&descriptor, 1, -1);
     reply = socket.receive_message();
   }
-  if (!reply) throw_error(ErrorClass::kOther, "job {} has {}", id, missing_result);
-  const auto result = decode<ImageCommandResult>(reply->body);
-  if (!result.has_succeeded) throw_error(ErrorClass::kOther, "job {} has {}: {}", id, failure, result.text);
-  output << "job " << id << ": " << result.text << '\n';
+  return reply ? std::optional(decode<ImageCommandResult>(reply->body)) : std::nullopt;
+}
+
+// `missing_result` and `failure_prefix` complete the texts of the errors. A machine with virtual nodes has further
+// agents of the job.
+void run_job_command(JobSocketKind kind, const std::string& job_id, ByteView request, const char* missing_result,
+                     const char* failure_prefix, std::ostream& output) {
+  auto [id, socket] = connect_to_job(kind, job_id);
+  std::optional<ImageCommandResult> result = send_request(socket, request);
+  while (result && result->should_ask_other_agent) {
+    std::optional<ControlSocket> other_socket = connect_to_any_agent(list_job_sockets(kind)[id]);
+    if (!other_socket) break;
+    result = send_request(*other_socket, request);
+  }
+  if (!result) throw_error(ErrorClass::kOther, "job {} has {}", id, missing_result);
+  if (!result->has_succeeded) throw_error(ErrorClass::kOther, "job {} has {}{}", id, failure_prefix, result->text);
+  output << "job " << id << ": " << result->text << '\n';
 }
 
 }  // namespace
 
 void run_save_command(ImageRequest request, const std::string& job_id, std::ostream& output) {
   run_job_command(JobSocketKind::kCommand, job_id, encode(request), "ended or restarted before the checkpoint",
-                  "taken no image", output);
+                  "taken no image: ", output);
 }
 
 void run_drain_command(const std::vector<std::string>& host_names, const std::string& job_id, std::ostream& output) {
   run_job_command(JobSocketKind::kDrain, job_id, encode(DrainCommand{host_names}), "ended on this host before the move",
-                  "moved no node", output);
+                  "", output);
 }
 
 }  // namespace libra

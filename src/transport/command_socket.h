@@ -17,8 +17,9 @@ struct DrainCommand {
 struct ImageCommandResult {
   bool has_succeeded = false;
   std::string text;
+  bool should_ask_other_agent = false;
 
-  LIBRA_FIELDS(has_succeeded, text)
+  LIBRA_FIELDS(has_succeeded, text, should_ask_other_agent)
 };
 
 }  // namespace libra

@@ -1,5 +1,7 @@
 #include "agent/images/image_command_server.h"
 
+#include <sys/socket.h>
+
 #include "storage/failure.h"
 
 namespace libra {
@@ -9,12 +11,30 @@ constexpr std::size_t kMaxClientCount = 16;
 
 }  // namespace
 
-ImageCommandServer::ImageCommandServer(EventLoop& loop, std::uint64_t job_id,
-                                       std::function<void(ImageRequest)> on_request)
+ImageCommandServer::ImageCommandServer(EventLoop& loop, std::uint64_t job_id)
     : loop_(loop),
-      on_request_(std::move(on_request)),
       listener_(open_job_listener(JobSocketKind::kCommand, job_id)),
       watch_(loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_client(); }) {}
+
+void ImageCommandServer::set_request_handler(std::function<void(ImageRequest)> on_request) {
+  on_request_ = std::move(on_request);
+  repeat_requests();
+}
+
+void ImageCommandServer::repeat_requests() {
+  std::optional<ImageRequest> request;
+  for (Client& client : clients_) {
+    client.is_served = false;
+    request = std::max(request, client.request);
+  }
+  if (request) on_request_(*request);
+}
+
+void ImageCommandServer::redirect_clients() {
+  ::shutdown(listener_.get(), SHUT_RD);  // The clients must not reconnect here.
+  for (Client& client : clients_) client.is_served = true;
+  answer_served_clients({false, "its node has left this host; repeat the command on another one", true});
+}
 
 void ImageCommandServer::handle_round_start(ImageRequest purpose) {
   for (Client& client : clients_) client.is_served |= client.request && *client.request <= purpose;

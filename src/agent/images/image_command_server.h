@@ -7,11 +7,18 @@
 
 namespace libra {
 
-// Takes the requests of `libra save` and `libra stop`, and answers each with the result of a later round.
+// Takes the requests of `libra save` and `libra stop`, and answers each with the result of a later round. It passes
+// from one attempt to the next in a move. A restart ends it, since the state that the user asked to save is lost.
 class ImageCommandServer {
  public:
-  ImageCommandServer(EventLoop& loop, std::uint64_t job_id, std::function<void(ImageRequest)> on_request);
+  ImageCommandServer(EventLoop& loop, std::uint64_t job_id);
 
+  // Also calls `on_request` for the clients that wait.
+  void set_request_handler(std::function<void(ImageRequest)> on_request);
+  // No round has served the waiting clients.
+  void repeat_requests();
+  // This host has no node after a move.
+  void redirect_clients();
   // The round serves the requests so far that `purpose` includes.
   void handle_round_start(ImageRequest purpose);
   void answer_served_clients(const ImageCommandResult& result);

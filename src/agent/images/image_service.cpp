@@ -1,5 +1,7 @@
 #include "agent/images/image_service.h"
 
+#include "storage/layer_writer.h"
+
 namespace libra {
 namespace {
 
@@ -18,7 +20,8 @@ const FreezeObjection kApplicationObjection{Kind::kApplication, "the program sav
 
 }  // namespace
 
-ImageService::ImageService(const ImageContext& context, const LinkSetConfig& links, Handlers handlers)
+ImageService::ImageService(const ImageContext& context, const LinkSetConfig& links,
+                           std::unique_ptr<ImageCommandServer> commands, Handlers handlers)
     : context_(context),
       handlers_(std::move(handlers)),
       channels_(context.loop, std::bind_front(&ImageService::handle_answer, this)),
@@ -27,7 +30,8 @@ ImageService::ImageService(const ImageContext& context, const LinkSetConfig& lin
       vote_timer_(context.loop, [this] { protocol_.cast_vote(std::nullopt); }),
       links_(context.loop, links.select_plane(Plane::kFreeze),
              [this](int source, ByteView message) { protocol_.handle_message(source, message); }),
-      commands_(context.loop, context.roster.job_id, [this](ImageRequest request) { protocol_.send_request(request); }),
+      commands_(commands ? std::move(commands)
+                         : std::make_unique<ImageCommandServer>(context.loop, context.roster.job_id)),
       schedule_(context.job, context.roster.get_restart_count()),
       round_timer_(context.loop, [this] { start_next_round(); }) {
   if (context.job.checkpoint_mode == CheckpointMode::kApplication) {
@@ -35,6 +39,7 @@ ImageService::ImageService(const ImageContext& context, const LinkSetConfig& lin
   } else if (const std::optional<std::string> obstacle = context.processes.find_image_obstacle()) {
     standing_objection_ = {Kind::kUnsupported, *obstacle};
   }
+  commands_->set_request_handler([this](ImageRequest request) { protocol_.send_request(request); });
 }
 
 // An image from before the program's restore would replace the checkpoint that the program is about to ask for.
@@ -85,7 +90,7 @@ void ImageService::handle_rank_exit(int local_index) {
 void ImageService::handle_confirmation(const CheckpointSummary& checkpoint) {
   checkpoint_ = checkpoint;
   if (!std::exchange(should_stop_after_save_, false)) return;
-  commands_.answer_served_clients({true, "stopping at " + checkpoint.describe()});
+  commands_->answer_served_clients({true, "stopping at " + checkpoint.describe()});
   stop_job(checkpoint);
 }
 
@@ -150,9 +155,7 @@ void ImageService::set_paused(bool is_paused) {
 }
 
 void ImageService::abandon_image() {
-  if (!round_ || !round_->is_stored || round_->purpose != ImageRequest::kSave) return;
-  round_->is_abandoned = true;
-  context_.storage.abandon_save();
+  if (round_ && round_->is_stored && round_->purpose == ImageRequest::kSave) context_.storage.abandon_save();
 }
 
 void ImageService::send_message(int node_index, const Bytes& message) {
@@ -167,7 +170,7 @@ void ImageService::freeze_node(ImageRequest purpose) {
   }
   const std::optional<FreezeObjection> objection = find_objection();
   round_ = {purpose};
-  commands_.handle_round_start(purpose);
+  commands_->handle_round_start(purpose);
   if (objection) return protocol_.cast_vote(objection);
   capture_.emplace(context_, channels_,
                    ImageCapture::Handlers{
@@ -271,8 +274,11 @@ void ImageService::store_image_if_complete() {
 void ImageService::handle_verdict(const storage::Outcome& failure) {
   if (failure) {
     capture_.reset();
-    commands_.answer_served_clients({false, failure->text});
-    if (round_->is_abandoned) return end_round(Duration());
+    if (failure->text.ends_with(storage::kAbandonedSaveText)) {
+      commands_->repeat_requests();
+      return end_round(Duration());
+    }
+    commands_->answer_served_clients({false, failure->text});
     warn_once("an image has failed, and the job continues: " + failure->text);
     return end_round(schedule_.get_interval());
   }
@@ -282,7 +288,7 @@ void ImageService::handle_verdict(const storage::Outcome& failure) {
   preallocator_.reset();
   has_warned_ = false;
   const bool is_stop = round_->purpose == ImageRequest::kStop;
-  commands_.answer_served_clients(
+  commands_->answer_served_clients(
       {true, format_text("{} {}: the ranks stood still for {:.3f} s, and storing took {:.3f} s",
                          is_stop ? "stopping at" : "saved", checkpoint_.describe(),
                          convert_to_seconds(round_->stall_time), convert_to_seconds(store_time))});
@@ -303,7 +309,7 @@ void ImageService::handle_objection(const FreezeObjection& objection) {
       handlers_.print_diagnostic("the job will stop after the program's next save");
     return end_round(std::nullopt);
   }
-  commands_.answer_served_clients({false, objection.text});
+  commands_->answer_served_clients({false, objection.text});
   if (objection.kind == Kind::kTemporary) {
     if (schedule_.get_retry_count() >= kSilentRetryCount) warn_once("images are postponed: " + objection.text);
     return end_round(schedule_.take_retry_delay());

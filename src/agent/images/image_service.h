@@ -29,7 +29,9 @@ class ImageService final : private FreezeHost {
     std::function<void(const std::string& text)> print_diagnostic;
   };
 
-  ImageService(const ImageContext& context, const LinkSetConfig& links, Handlers handlers);
+  // `commands` is null, or that of the attempt before a move.
+  ImageService(const ImageContext& context, const LinkSetConfig& links, std::unique_ptr<ImageCommandServer> commands,
+               Handlers handlers);
 
   // Call one of the two before the ranks start. The first returns false if they must not.
   // `has_checkpoint` means one that the program has saved.
@@ -66,11 +68,14 @@ class ImageService final : private FreezeHost {
   // The move has been decided, so the ranks stay frozen after the end of the capture.
   void end_moved_nodes() { move_capture_ ? move_capture_->end_nodes() : void(); }
   ImageChannels& get_channels() { return channels_; }
+  // Afterwards only destroy this.
+  std::unique_ptr<ImageCommandServer> release_commands() { return std::move(commands_); }
   // Adopted ranks count as restored from this call on.
   void handle_restored_ranks();
   // On node 0: no round begins while it is paused.
   void set_paused(bool is_paused);
-  // On node 0: gives up the image that is being stored, unless the job stops at it. The next one is then due at once.
+  // On node 0: gives up the image that is being stored, unless the job stops at it. The next one is then due at once,
+  // and serves its requests.
   void abandon_image();
   Duration get_time_until_image() const { return std::max(next_round_time_ - Clock::now(), Duration()); }
 
@@ -81,7 +86,6 @@ class ImageService final : private FreezeHost {
     Duration stall_time{};
     bool is_decided = false;
     bool is_stored = false;  // the image has gone to storage
-    bool is_abandoned = false;
     std::optional<CapturedImage> image;
   };
 
@@ -128,7 +132,7 @@ class ImageService final : private FreezeHost {
   Timer protocol_timer_;
   Timer vote_timer_;  // the decision on a restore destroys the object that reports it
   LinkSet links_;
-  ImageCommandServer commands_;
+  std::unique_ptr<ImageCommandServer> commands_;
 
   // Used on node 0 only.
   ImageSchedule schedule_;

@@ -8,7 +8,9 @@ namespace {
 constexpr std::size_t kMaxClientCount = 16;
 
 std::string describe_result(const MoveResult& result) {
-  if (!result.has_succeeded || result.pause_s == 0) return result.text;
+  if (!result.has_succeeded)
+    return (result.is_unconfirmed ? "not finished the drain: " : "moved no node: ") + result.text;
+  if (result.pause_s == 0) return result.text;
   return format_text("{}: the ranks stood still for {:.3f} s", result.text, result.pause_s);
 }
 

@@ -217,6 +217,10 @@ void MoveLeader::handle_objection(const FreezeObjection& objection) {
         node != nodes.end())
       return refuse_batch(format_text("{} cannot take a further node: {}", node->host_name, objection.text));
     conditions_.objections[objection.host_incarnation] = objection.text;
+    for (const auto& [number, host] : move_->change.replacements) {
+      if (host.incarnation == objection.host_incarnation)
+        service_.print_diagnostic(format_text("node {} cannot move to {}: {}", number, host.host_name, objection.text));
+    }
     release_hosts(*std::exchange(move_, std::nullopt));
     return timer_.start_after({});
   }

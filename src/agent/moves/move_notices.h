@@ -17,10 +17,11 @@ inline std::uint64_t draw_random_id() {
 
 struct MoveResult {
   bool has_succeeded = false;
-  std::string text;    // what has moved, or why nothing has
-  double pause_s = 0;  // for which the ranks stood still
+  std::string text;             // what has moved, or why nothing has
+  double pause_s = 0;           // for which the ranks stood still
+  bool is_unconfirmed = false;  // the ranks have left, but the job may need the disks
 
-  LIBRA_FIELDS(has_succeeded, text, pause_s)
+  LIBRA_FIELDS(has_succeeded, text, pause_s, is_unconfirmed)
 };
 
 // To node 0.

@@ -52,7 +52,8 @@ void MoveService::handle_members(const Roster& roster, const std::vector<Member>
   if (has_member(roster.nodes, self)) is_dismissed_ = false;
   if (roster.move && !roster.move->is_reversed() && roster.move->drained_incarnations.contains(self.incarnation)) {
     commands_.reset();
-    request_move({{{self}}, true}, [this, self](const MoveResult&) {
+    request_move({{{self}}, true}, [this, self](const MoveResult& result) {
+      if (result.is_unconfirmed) handlers_.print_diagnostic("warning: " + result.text);
       is_dismissed_ |= !has_member(roster_.nodes, self) && !has_member(spares_, self);
     });
   }
@@ -113,8 +114,16 @@ void MoveService::send_requests() {
     if (is_member) request.start_time = Clock::now();
     if (Clock::now() - request.start_time > convert_to_duration(job_.restart_timeout_s)) expired_ids.push_back(id);
   }
-  for (const std::uint64_t id : expired_ids) finish_request(id, {false, "node 0 does not answer"});
+  for (const std::uint64_t id : expired_ids) finish_request(id, describe_timeout(requests_.at(id).notice.request));
   if (!requests_.empty()) request_timer_.start_after(kRequestInterval);
+}
+
+MoveResult MoveService::describe_timeout(const MoveRequest& request) const {
+  if (!request.is_drain || has_source_among_nodes(request, roster_)) return {false, "node 0 does not answer"};
+  return {.text = format_text("the ranks have left {}, but the job has not released its disk within --restart-timeout "
+                              "of {:g} s; keep its --checkpoint-dir until the next image",
+                              handlers_.get_own_member().host_name, job_.restart_timeout_s),
+          .is_unconfirmed = true};
 }
 
 void MoveService::finish_request(std::uint64_t id, const MoveResult& result) {

@@ -16,6 +16,7 @@ class MoveService {
     std::function<Member()> get_own_member;
     // This host has been drained, and its agent exits.
     std::function<void()> on_dismissed;
+    std::function<void(const std::string&)> print_diagnostic;
   };
 
   MoveService(EventLoop& loop, const JobDescription& job, Listener& listener, Handlers handlers);
@@ -48,6 +49,7 @@ class MoveService {
   void send_notice(const Member& recipient, const MoveNotice& notice) const {
     handlers_.send_notice(recipient, notice);
   }
+  void print_diagnostic(const std::string& text) const { handlers_.print_diagnostic(text); }
   PauseMeter& get_pause_meter() { return pause_meter_; }
   void handle_pause_end();
 
@@ -60,6 +62,7 @@ class MoveService {
   };
 
   void send_requests();
+  MoveResult describe_timeout(const MoveRequest& request) const;
   void finish_request(std::uint64_t id, const MoveResult& result);
   void handle_drain_command(const DrainCommand& command, const ResultHandler& reply);
   bool is_own_drain(const MoveRequest& request) const;
