@@ -130,19 +130,36 @@ def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
     assert job.read_stdout().count("started\n") == 1
 
 
-@pytest.mark.parametrize("has_rank_failure", [False, True])
-def test_ranks_move_first_if_the_checkpoint_files_would_take_too_long(job, disk_faults, has_rank_failure):
-    job_id = job.start_model(3, 3, "large", options=("--checkpoint-redundancy", 0))
+def start_drain_without_checkpoint_files(job, disk_faults, *options):
+    """Returns the command once the ranks run on hosts 3 to 5. The next image waits for disk_faults.clear_rules()."""
+    job_id = job.start_model(3, 3, "large", options=("--checkpoint-redundancy", 0, *options))
     assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
     disk_faults.delay_calls("write", "disk*/incoming-*", 1000)
-    disk_faults.hang_calls("write", "disk*/attempt-2/shard*")
+    disk_faults.hang_calls("write", "disk*/attempt-2/rank-*")
     drain = start_drain(job.runner, job_id, "node-0", "node-1", "node-2")
     wait_until(lambda: len({line.split("/incoming-")[0] for line in disk_faults.list_injections()}) == 3, "3 transfers")
     time.sleep(4)  # The old hosts measure the rate for 3 s.
     disk_faults.write_rules(disk_faults.rules[1:])
     job.wait_for_output("image 1 needs the disks of the hosts that the job has left")
+    disk_faults.wait_for_injection("attempt-2/rank-")
     job.wait_for_steps()
     assert drain.process.poll() is None and all(job.jobs[host].process.poll() is None for host in range(3))
+    return drain
+
+
+def remove_drained_hosts(job):
+    """The ranks that have left still have the markers of these hosts."""
+    for host in range(3):
+        for process in job.jobs[host].list_processes():
+            if "LIBRA_RANK" not in process.environment:
+                send_signal_if_alive(process.pid, signal.SIGKILL)
+        job.jobs[host].process.wait(60)
+        job.erase_disk(host)
+
+
+@pytest.mark.parametrize("has_rank_failure", [False, True])
+def test_ranks_move_first_if_the_checkpoint_files_would_take_too_long(job, disk_faults, has_rank_failure):
+    drain = start_drain_without_checkpoint_files(job, disk_faults)
     if has_rank_failure:
         job.kill_rank_on(3)
     disk_faults.clear_rules()
@@ -157,6 +174,68 @@ def test_ranks_move_first_if_the_checkpoint_files_would_take_too_long(job, disk_
         job.wait_for_output("resuming from image 2")
     job.finish([3, 4, 5])
     check_rank_files(job.directory / "work", job.read_stdout())
+
+
+def test_job_continues_if_the_drained_hosts_vanish_before_the_next_image(job, disk_faults):
+    start_drain_without_checkpoint_files(job, disk_faults)
+    remove_drained_hosts(job)
+    job.wait_for_steps()
+    disk_faults.clear_rules()
+    job.events.wait_for_checkpoint(3, 2)
+    assert "restarting" not in job.read_stderr()
+    job.kill_rank_on(3)
+    job.wait_for_output("resuming from image 2")
+    job.finish([3, 4, 5])
+    check_rank_files(job.directory / "work", job.read_stdout())
+
+
+def test_failure_without_the_drained_disks_ends_the_job_and_keeps_its_output(job, disk_faults):
+    start_drain_without_checkpoint_files(job, disk_faults, "--restart-timeout", 12)
+    remove_drained_hosts(job)
+    job.kill_rank_on(3)
+    job.wait_for_output("restarting the job")
+    disk_faults.clear_rules()
+    step_count = job.read_stdout().count("\nstep ")
+    for host in (3, 4, 5):
+        result = job.jobs[host].wait()
+        assert result.exit_status != 0 and "is missing ranks" in result.stderr, result.stderr
+    for host in range(3):
+        job.get_disk_path(host + 3).rename(job.get_disk_path(host))
+    assert job.read_stdout().count("started\n") == 1
+    job.start_hosts(3, 0, "--resume-or-start", *job.arguments[2:])
+    for host in range(3):
+        result = job.jobs[host].wait()
+        assert result.exit_status != 0 and "is missing ranks" in result.stderr, result.stderr
+    for path in (job.directory / "work").glob("rank-*.txt"):
+        assert len(path.read_text().split()) >= step_count
+
+
+def test_drained_host_warns_if_no_image_releases_its_disk(job, disk_faults):
+    start_drain_without_checkpoint_files(job, disk_faults, "--restart-timeout", 12)
+    for host in range(3):
+        assert job.jobs[host].process.wait(60) == 75
+        assert "keep its --checkpoint-dir until the next image" in job.jobs[host].read_stderr()
+    disk_faults.clear_rules()
+    job.finish([3, 4, 5])
+    check_no_step_repeats(job.read_stdout(), job.read_stderr())
+
+
+@pytest.mark.parametrize("command", ["save", "stop"])
+def test_command_during_a_move_is_served_after_it(job, disk_faults, command):
+    job_id = job.start_model(2, 1)
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    disk_faults.hang_calls("write", "disk*/incoming-*")
+    start_drain(job.runner, job_id, "node-1")
+    disk_faults.wait_for_injection()
+    tool = job.runner.start_command(get_tool_path("libra"), command, job_id)
+    wait_until(lambda: "poll" in Path(f"/proc/{tool.process.pid}/wchan").read_text(), "the command to wait")
+    disk_faults.clear_rules()
+    result = tool.wait()
+    assert result.exit_status == 0 and " image 2: " in result.stdout, result.stderr
+    assert "node 1 moves from" in job.read_stderr()
+    if command == "save":
+        job.finish([0, 2])
+    assert [job.jobs[host].process.wait(60) for host in (0, 2)] == [0 if command == "save" else 75] * 2
 
 
 def test_host_that_returns_gets_its_node_back(job):
@@ -212,6 +291,7 @@ def test_move_goes_to_another_spare_when_the_new_host_exits(job, disk_faults):
     drain.wait()  # It may have asked the agent that has been killed.
     assert job.jobs[1].process.wait(60) == 75
     assert "node 1 moves from" in job.jobs[5 - host].read_stderr()
+    assert "node 1 cannot move to " in job.jobs[0].read_stderr()
     job.finish([0, 5 - host])
     check_no_step_repeats(job.read_stdout(), job.read_stderr())
 

@@ -1,5 +1,6 @@
 """The loss of any host in any phase of a move costs at most the steps since the last checkpoint."""
 
+import re
 import signal
 import time
 
@@ -106,3 +107,7 @@ def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, vi
     assert job.read_stdout().count("started\n") == 1
     if "restarting" not in job.read_stderr():
         check_no_step_repeats(job.read_stdout(), job.read_stderr())
+    else:
+        node = 1 if victim == "new_host" else host
+        named_nodes = re.findall(r"rank \d failed: .*?node (\d) \(", job.jobs[3].read_stderr())
+        assert set(named_nodes) == {str(node)}, job.jobs[3].read_stderr()

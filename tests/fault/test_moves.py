@@ -188,12 +188,16 @@ def test_rank_gets_its_checkpoint_directory_after_a_move_and_keeps_it(image_job)
     assert finish_without_repetition(image_job).stdout.count("created a file") == 1
 
 
-def test_drain_abandons_an_image_in_progress(image_job, disk_faults):
+@pytest.mark.parametrize("drained_node", ["node-0", "node-1", "node-2"])
+def test_save_that_a_drain_abandons_is_repeated_after_the_move(image_job, disk_faults, drained_node):
+    """The command is connected to one of the three agents, so one case drains that agent's host."""
     job_id = start_model(image_job, features=["large"])
     disk_faults.delay_calls("write", "checkpoints/node-*/attempt-1/[!p]*.tmp", 100)
     save = image_job.start_tool("save")
     disk_faults.wait_for_injection()
-    drain_hosts(image_job.runner, job_id, "node-1")
-    assert "the save was abandoned" in save.wait().stderr
-    wait_until(image_job.get_last_image, "the image after the move")
+    drain_hosts(image_job.runner, job_id, drained_node)
+    result = save.wait()
+    assert result.exit_status == 0 and "saved image 1" in result.stdout, result.stderr
+    assert [path.name for path in image_job.checkpoint_directory.glob("node-*/*/checkpoint-1-*/commit")] == []
+    assert list(image_job.checkpoint_directory.glob("node-*/*/checkpoint-2-*/commit"))
     assert "warning" not in finish_without_repetition(image_job).stderr

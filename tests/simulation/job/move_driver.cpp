@@ -54,7 +54,7 @@ SimulatedNode* MoveDriver::find_leader() const {
 
 void MoveDriver::start_move() {
   SimulatedNode* leader = find_leader();
-  if (leader != nullptr && !leader->get_storage().is_checkpoint_incomplete()) dismiss_drained_hosts();
+  if (leader != nullptr && !leader->get_storage().is_checkpoint_incomplete()) remove_drained_hosts(false);
   const std::optional<Move> move = leader != nullptr ? plan_move(*leader) : std::nullopt;
   if (!move) return schedule_move();
   --remaining_count_;
@@ -159,15 +159,19 @@ void MoveDriver::handle_rank_start(const SimulatedNode& node) {
   for (const auto& [number, member] : move.reversal.replacements) {
     if (move.drained_incarnations.contains(member.incarnation)) drained_hosts_.push_back(member);
   }
-  if (!node.get_storage().is_checkpoint_incomplete()) dismiss_drained_hosts();
+  // A provider takes a host when its notice ends, whether or not the job has dismissed it.
+  const bool are_disks_needed = node.get_storage().is_checkpoint_incomplete();
+  if (!are_disks_needed || random_.draw_chance(0.5)) remove_drained_hosts(are_disks_needed);
 }
 
 // A host that has been recalled for its files stays.
-void MoveDriver::dismiss_drained_hosts() {
+void MoveDriver::remove_drained_hosts(bool are_disks_needed) {
   for (const Member& member : std::exchange(drained_hosts_, {})) {
     SimulatedAgent* agent = find_reachable_agent(member, parse_host(member.address));
     const SimulatedNode* node = agent != nullptr ? job_.find_node(*agent) : nullptr;
-    if (agent != nullptr && (node == nullptr || node->get_record().has_ended)) agent->kill();
+    if (agent == nullptr || (node != nullptr && !node->get_record().has_ended)) continue;
+    if (are_disks_needed) ++coverage_["removal of a needed disk"];
+    are_disks_needed ? job_.cut_power(agent->host, DiskDamage::kEmpty) : agent->kill();
   }
 }
 

@@ -23,7 +23,7 @@ class MoveDriver {
   bool copy_checkpoint_files(SimulatedNode& leader, const Move& move);
   void finish_transfer(SimulatedNode& leader, Move move, bool has_copied);
   void handle_rank_start(const SimulatedNode& node);
-  void dismiss_drained_hosts();
+  void remove_drained_hosts(bool are_disks_needed);
   SimulatedAgent* find_reachable_agent(const Member& member, int source_host) const;
 
   SimulatedJob& job_;

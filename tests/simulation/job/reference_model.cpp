@@ -139,7 +139,6 @@ std::optional<std::string> ReferenceModel::find_obstacle() const {
   if (is_unsettled && now - epoch_start_time_ >= config.restart_timeout) return "a fault at the restart timeout";
   if (std::ranges::none_of(members_, [](const auto& entry) { return entry.first->is_alive(); })) return "no member";
   if (highest_vote_.accepted_plan && loss_time_ >= first_ballot_time_) return "no member of the accepted plan";
-  if (has_move_lost_all_nodes()) return "no node of the accepted move";
 
   const std::map<int, int> slots = list_usable_slots();
   if (2 * count_voters(slots) <= member_count_) return "no majority";
@@ -174,19 +173,6 @@ std::optional<std::string> ReferenceModel::find_obstacle() const {
   if (std::ssize(distinct_slots) * ranks_per_host < config.node_count * config.ranks_per_node) return "too few hosts";
   if (were_files_lost_ || !can_decode(hosts)) return "too few files";
   return std::nullopt;
-}
-
-// The hosts vote within milliseconds of the last answer of the new ones, and so cannot know of their loss.
-bool ReferenceModel::has_move_lost_all_nodes() const {
-  if (!highest_vote_.accepted_plan || !highest_vote_.accepted_plan->move) return false;
-  const HostChange& hosts = highest_vote_.accepted_plan->hosts;
-  const auto is_lost = [this](const auto& entry) {
-    return std::ranges::none_of(cluster_.agents, [&](const SimulatedAgent& agent) {
-      return agent.is_alive() && agent.options.address == entry.second.address;
-    });
-  };
-  return std::ranges::count_if(hosts.replacements, is_lost) + std::ssize(hosts.vacant_node_numbers) ==
-         cluster_.config.node_count;
 }
 
 // A later save with a commit record may have been confirmed, for all that the nodes know.

@@ -55,7 +55,6 @@ class ReferenceModel {
   bool can_decode_on_node_count(const std::set<CheckpointId>& ids, const std::set<int>& hosts,
                                 int first_removable_host) const;
   std::map<int, int> list_usable_slots() const;
-  bool has_move_lost_all_nodes() const;
   int count_voters(const std::map<int, int>& slots) const;
 
   Cluster& cluster_;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <iostream>
+#include <regex>
 
 #include "simulation/framework/seeds.h"
 #include "simulation/job/move_driver.h"
@@ -36,6 +37,24 @@ int count_restarts(const SimulatedJob& job) {
   return count;
 }
 
+// P4: the text of the restart names each host that has had to be replaced.
+void check_failed_moves_name_lost_nodes(const SimulatedJob& job) {
+  for (const SimulatedAgent& agent : job.cluster.agents) {
+    for (std::size_t index = 1; index < agent.attempts.size(); ++index) {
+      const Roster& previous = agent.attempts[index - 1].roster;
+      const Roster& roster = agent.attempts[index].roster;
+      const std::size_t end = roster.restart_text.find("the move has failed");
+      if (end == std::string::npos || roster.epoch != previous.epoch + 1) continue;
+      const std::string report = roster.restart_text.substr(roster.restart_text.find('\n'));
+      for (const Member& node : previous.nodes) {
+        const bool is_named = std::regex_search(report, std::regex(node.host_name + "\\b"));
+        require(is_named || std::ranges::count(roster.nodes, node) > 0,
+                format_text("{} is replaced without being named: {}", node.host_name, roster.restart_text));
+      }
+    }
+  }
+}
+
 void expect_coverage(const Coverage& coverage, std::initializer_list<const char*> events) {
   for (const auto& [event, count] : coverage) std::cout << event << ": " << count << '\n';
   if (read_setting("LIBRA_SIMULATION_SEED_COUNT", kDefaultSeedCount) < kDefaultSeedCount) return;
@@ -53,7 +72,7 @@ TEST(SeededMoves, NeedNoRestartAndKeepTheCheckpoint) {
     require(count_restarts(job) == 0, "the job restarts without a fault");
     require(std::ranges::is_sorted(job.model.get_start_steps()), "a move loses the checkpoint");
   });
-  expect_coverage(coverage, {"move", "move to survivors", "omitted files", "incomplete checkpoint", "refusal",
+  expect_coverage(coverage, {"move", "move to survivors", "omitted files", "incomplete checkpoint", "removal of a needed disk", "refusal",
                              "reversal: a restorer has refused"});
 }
 
@@ -74,7 +93,9 @@ TEST(SeededMoves, KeepEveryPromiseUnderFaults) {
       job.cluster.scheduler.schedule(delay, [&, host] { injector.inject_fault(host); });
     };
     const MoveDriver driver(job, coverage, 3, schedule_fault);
-    if (job.run_to_end()) {
+    const bool has_succeeded = job.run_to_end();
+    check_failed_moves_name_lost_nodes(job);
+    if (has_succeeded) {
       ++coverage[count_restarts(job) > 0 ? "success after a restart" : "success"];
     } else {
       ++coverage["obstacle: " + job.get_obstacle().value_or("none")];
