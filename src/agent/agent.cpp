@@ -160,12 +160,7 @@ class Agent : public MembershipHost {
 
   void handle_members(const Roster& roster, const std::vector<Member>& spares) override {
     post_attempt_command([this, roster, spares] {
-      // A vacated host's sockets for `libra` would get no answer.
-      if (attempt_ && (roster.move || attempt_->get_ranks().is_holding_ranks()) && attempt_->have_ranks_ended() &&
-          std::ranges::count(roster.nodes, membership_->get_own_member()) == 0) {
-        if (const auto commands = attempt_->release_image_commands(roster)) commands->redirect_clients();
-        attempt_.reset();
-      }
+      if (attempt_ && std::ranges::count(roster.nodes, membership_->get_own_member()) == 0) vacate_host(roster);
       report_departure(roster);
       moves_.handle_members(roster, spares);
       if (checkpoint_service_)
@@ -254,6 +249,14 @@ class Agent : public MembershipHost {
             .get_own_member = [this] { return membership_->get_own_member(); },
             .on_dismissed = [this] { is_drained_ = true; },
             .print_diagnostic = [this](const std::string& text) { send_to_launcher(Diagnostic{text}); }};
+  }
+
+  // A vacated host's sockets for `libra` would get no answer, and it needs its memory to take a node again.
+  void vacate_host(const Roster& next_roster) {
+    attempt_->close_image_commands(next_roster);
+    if (checkpoint_service_) checkpoint_service_->get_capture_thread().close_files();
+    if ((next_roster.move || attempt_->get_ranks().is_holding_ranks()) && attempt_->have_ranks_ended())
+      attempt_.reset();
   }
 
   // In join mode the output of this host's ranks would otherwise end without a reason.

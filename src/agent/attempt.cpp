@@ -124,8 +124,15 @@ std::optional<HeldRanks> Attempt::release_held_ranks(const Roster& next_roster) 
 }
 
 std::unique_ptr<ImageCommandServer> Attempt::release_image_commands(const Roster& next_roster) {
-  const bool is_continued = next_roster.move && next_roster.get_restart_count() == roster_.get_restart_count();
-  return is_continued ? images_->release_commands() : nullptr;
+  return is_continued_by(next_roster) ? images_->release_commands() : nullptr;
+}
+
+void Attempt::close_image_commands(const Roster& next_roster) {
+  if (images_) images_->close_commands(is_continued_by(next_roster));
+}
+
+bool Attempt::is_continued_by(const Roster& next_roster) const {
+  return next_roster.move && next_roster.epoch == roster_.epoch + 1;
 }
 
 void Attempt::adopt_ranks(HeldRanks ranks) {

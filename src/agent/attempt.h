@@ -68,6 +68,8 @@ class Attempt {
   std::optional<HeldRanks> release_held_ranks(const Roster& next_roster);
   // The same for the clients of `libra save` and `libra stop`.
   std::unique_ptr<ImageCommandServer> release_image_commands(const Roster& next_roster);
+  // This host is no node of `next_roster`.
+  void close_image_commands(const Roster& next_roster);
 
   void renew_lease(const Lease& lease);
   void stop(const StopCause& cause);
@@ -96,6 +98,7 @@ class Attempt {
   ImageService::Handlers create_image_handlers();
   void handle_rank_message(int local_index, ControlMessage message);
   void handle_storage_prepared(const AttemptPreparation& preparation);
+  bool is_continued_by(const Roster& next_roster) const;
   void adopt_ranks(HeldRanks ranks);
   bool hold_ranks_for_move(const StopCause& cause);
   void continue_moved_nodes();

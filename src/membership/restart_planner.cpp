@@ -102,8 +102,8 @@ RestartHistory RestartPlanner::update_history(const StopCause& cause) const {
     history.hosts[runtime_.options.get_original_slot(member.slot)].former_node_number = number;
   if (!cause.incomplete_nodes) history.file_counts.clear();
   history.record_failure(list_faults(cause), view_.get_node_count(), !is_planned && !cause.incomplete_nodes);
-  for (const int index : list_unavailable_nodes()) {
-    if (!has_exited(index)) history.silent_incarnations.insert(view_.get_member(index).incarnation);
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    if (is_silent_holder(index)) history.silent_incarnations.insert(view_.get_member(index).incarnation);
   }
   return history;
 }
@@ -272,7 +272,17 @@ bool RestartPlanner::may_lost_node_return() const {
                              [this](int index) { return runtime_.options.can_hosts_rejoin || !has_exited(index); });
 }
 
+// Whether the member may have checkpoint files, and may answer again.
+bool RestartPlanner::is_silent_holder(int index) const {
+  if (is_available(index) || has_exited(index)) return false;
+  return view_.is_node(index) ||
+         view_.history.find_former_node_number(runtime_.options.get_original_slot(view_.get_member(index).slot));
+}
+
 bool RestartPlanner::may_former_host_return() const {
+  for (int index = 0; index < view_.get_member_count(); ++index) {
+    if (is_silent_holder(index)) return true;
+  }
   return may_lost_node_return() || !view_.history.silent_incarnations.empty() ||
          !view_.history.drained_incarnations.empty() ||
          (runtime_.options.can_hosts_rejoin && !list_absent_former_slots().empty());

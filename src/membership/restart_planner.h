@@ -59,6 +59,7 @@ class RestartPlanner {
   bool may_address_have_moved(int index) const;
   bool is_lost(int index) const;
   bool is_available(int index) const;
+  bool is_silent_holder(int index) const;
   bool is_attempt_fenced() const;
   std::deque<Member> list_candidates(bool includes_drained_hosts = false) const;
   bool can_survivors_run(const RestartPlan& plan) const;

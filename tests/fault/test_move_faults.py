@@ -10,8 +10,9 @@ import pytest
 
 from support.agent_events import AgentEvents
 from support.image_job import needs_images, read_job_id
+from support.job import AGENT_PROCESS_NAME
 from support.join_job import JoinJob
-from support.moves import check_no_step_repeats, check_rank_files, drain_hosts, start_drain
+from support.moves import check_no_step_repeats, check_rank_files, drain_hosts, list_image_files, start_drain
 from support.paths import get_program_path, get_tool_path
 from support.processes import send_signal_if_alive
 from support.waiting import wait_until
@@ -114,6 +115,10 @@ def mount_private_directories(job, host_count, target_name):
     return names
 
 
+def read_anonymous_kib(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0])
+
+
 def test_checkpoint_survives_the_disks_of_all_drained_hosts(job):
     job_id = job.start_model(4, 3)
     assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
@@ -144,6 +149,9 @@ def start_drain_without_checkpoint_files(job, disk_faults, *options):
     disk_faults.wait_for_injection("attempt-2/rank-")
     job.wait_for_steps()
     assert drain.process.poll() is None and all(job.jobs[host].process.poll() is None for host in range(3))
+    wait_until(
+        lambda: not any(list_image_files(job.jobs[host]) for host in range(3)), "the old hosts to free the images"
+    )
     return drain
 
 
@@ -236,6 +244,38 @@ def test_command_during_a_move_is_served_after_it(job, disk_faults, command):
     if command == "save":
         job.finish([0, 2])
     assert [job.jobs[host].process.wait(60) for host in (0, 2)] == [0 if command == "save" else 75] * 2
+
+
+def test_drain_continues_after_a_restart(job, disk_faults):
+    job_id = job.start_model(3, 1)
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    disk_faults.hang_calls("write", "disk*/incoming-*")
+    send_signal_if_alive(job.jobs[1].find_rank(1).parent_pid, signal.SIGTERM)
+    disk_faults.wait_for_injection()
+    job.kill_rank_on(2)
+    job.wait_for_output("restarting the job")
+    disk_faults.clear_rules()
+    assert job.jobs[1].process.wait(60) == 75, job.read_stderr()
+    job.finish([0, 2, 3])
+    assert "(SIGTERM)" in job.read_stderr() and "(restart 2)" not in job.read_stderr()
+    check_rank_files(job.directory / "work", job.read_stdout())
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_memory_that_a_spare_has_reserved_counts_as_available(job):
+    """The rank needs over 40 MiB, and the spare reserves as much once it knows the image."""
+    (job.directory / "meminfo").write_text("MemTotal: 100000 kB\nMemAvailable: 30000 kB\n")
+    job.mounts[2] = (job.directory / "meminfo", Path("/proc/meminfo"))
+    job_id = job.start_model(2, 1, "large", options=("--restart-on-survivors=no",))
+    refusal = start_drain(job.runner, job_id, "node-1").wait()
+    assert refusal.exit_status == 1 and "MiB of available memory" in refusal.stderr
+    assert not job.events.list_events("transfer") and "node 1 cannot move to" in job.jobs[0].read_stderr()
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    (agent,) = [process for process in job.jobs[2].list_processes() if process.name == AGENT_PROCESS_NAME]
+    wait_until(lambda: read_anonymous_kib(agent.pid) > 40 << 10, "the spare's reserve")
+    drain_hosts(job.runner, job_id, "node-1")
+    job.finish([0, 2])
+    check_no_step_repeats(job.read_stdout(), job.read_stderr())
 
 
 def test_host_that_returns_gets_its_node_back(job):

@@ -68,8 +68,7 @@ def wait_for_event(events, text):
         time.sleep(0.0002)
 
 
-@pytest.mark.parametrize(("fault", "victim", "phase"), CASES)
-def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, victim, phase):
+def start_model(runner, tmp_path, key_file, agent_events):
     if namespace_error := find_namespace_error():
         pytest.skip(namespace_error)
     job = NamespaceJob(runner, tmp_path, f"{get_host_address(0)}:7000", key_file)
@@ -78,6 +77,12 @@ def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, vi
     job.start_hosts(NODE_COUNT, 1, *options, get_program_path("unported_model"), tmp_path, "files", "lines", "large")
     job.wait_for_output("step 3\n")
     agent_events.wait_for_members(NODE_COUNT + 1)
+    return job
+
+
+@pytest.mark.parametrize(("fault", "victim", "phase"), CASES)
+def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, victim, phase):
+    job = start_model(runner, tmp_path, key_file, agent_events)
     assert job.start_tool(3, "save").wait().exit_status == 0
     host = HOSTS[victim]
     old_ranks = [job.jobs[node].find_rank(node) for node in range(NODE_COUNT)]
@@ -111,3 +116,14 @@ def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, vi
         node = 1 if victim == "new_host" else host
         named_nodes = re.findall(r"rank \d failed: .*?node (\d) \(", job.jobs[3].read_stderr())
         assert set(named_nodes) == {str(node)}, job.jobs[3].read_stderr()
+
+
+def test_save_returns_on_a_host_that_the_job_has_replaced(runner, tmp_path, key_file, agent_events):
+    job = start_model(runner, tmp_path, key_file, agent_events)
+    switch = job.network.create_port_switch(1)
+    switch.disconnect()
+    save = job.start_tool(1, "save")
+    job.wait_for_output("restarting the job")
+    switch.connect()
+    result = save.wait()
+    assert result.exit_status == 1 and "image" not in result.stdout

@@ -8,6 +8,7 @@ import pytest
 
 from support.image_job import needs_images
 from support.join_mode import create_join_options
+from support.moves import list_image_files
 from support.paths import get_program_path, get_tool_path
 from support.waiting import wait_until
 
@@ -29,6 +30,7 @@ def test_a_node_leaves_its_slow_host(runner, join_job, tmp_path):
         join_job.start_command(host, "taskset", "-c", cpu, get_tool_path("mpiexec"), *options)
         wait_until(join_job.is_rendezvous_open, "host 0 to listen")
     wait_until(lambda: "node 1 moves" in join_job.read_stderr(), "the move", timeout_s=120)
+    wait_until(lambda: not list_image_files(join_job.jobs[1]), "the old host to free its images")
     (tmp_path / "finish").touch()
     first, _, spare = join_job.wait_for_success()
     assert "rank=1 " in spare.stdout

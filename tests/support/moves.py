@@ -1,9 +1,11 @@
 """Drains the hosts of a job that runs tests/programs/unported_model.cpp."""
 
+import contextlib
+import os
 import re
 from pathlib import Path
 
-from support.job import Job, JobResult, JobRunner
+from support.job import AGENT_PROCESS_NAME, Job, JobResult, JobRunner
 from support.paths import get_tool_path
 
 
@@ -15,6 +17,16 @@ def drain_hosts(runner: JobRunner, job_id: str, *hosts: str) -> JobResult:
     result = start_drain(runner, job_id, *hosts).wait()
     assert result.exit_status == 0, result.stderr
     return result
+
+
+def list_image_files(job: Job) -> list[str]:
+    """Returns the memory files with images that the agents of `job` have open."""
+    targets = []
+    for process in job.list_processes():
+        for path in Path(f"/proc/{process.pid}/fd").iterdir() if process.name == AGENT_PROCESS_NAME else ():
+            with contextlib.suppress(FileNotFoundError):
+                targets.append(os.readlink(path))
+    return [target for target in targets if "libra-image" in target]
 
 
 def check_rank_files(directory: Path, stdout: str) -> None:

@@ -124,6 +124,11 @@ void CaptureFiles::free_memory() {
   for (auto& [index, memory] : memory_files_) free_pages(memory);
 }
 
+void CaptureFiles::close_files() {
+  const std::lock_guard lock(mutex_);
+  memory_files_.clear();
+}
+
 // The margin of one more copy keeps free_memory_if_scarce() from undoing the allocation.
 bool CaptureFiles::plan_allocation(const std::vector<CaptureSource>& sources) {
   const std::lock_guard lock(mutex_);

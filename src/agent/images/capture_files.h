@@ -39,6 +39,8 @@ class CaptureFiles {
   void free_memory_if_scarce();
   // Does nothing while the files are in use.
   void free_memory();
+  // The ranks have left this host. A move that still needs an image has its own descriptor.
+  void close_files();
 
   // Sets the sizes that allocate_next_chunk() aims at to those of the ranks in `sources`, if that much memory would be
   // kept. Returns whether anything is missing.

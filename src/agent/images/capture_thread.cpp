@@ -4,8 +4,24 @@ namespace libra {
 
 std::shared_ptr<CaptureState> CaptureThread::start_attempt(double memory_share, bool is_move) {
   std::shared_ptr<CaptureFiles> files = std::exchange(staying_files_, nullptr);
-  return state_ =
-             std::make_shared<CaptureState>(files && is_move ? files : std::make_shared<CaptureFiles>(memory_share));
+  if (!files || !is_move) files = std::make_shared<CaptureFiles>(memory_share);
+  last_files_ = files;
+  return state_ = std::make_shared<CaptureState>(files);
+}
+
+// Freeing gigabytes on the control thread would delay heartbeats.
+void CaptureThread::close_files() {
+  const std::shared_ptr<CaptureFiles> files = std::exchange(last_files_, {}).lock();
+  staying_files_.reset();
+  if (!files) return;
+  try {
+    thread_.post_task([files] {
+      files->close_files();
+      return [] {};
+    });
+  } catch (const std::system_error&) {
+    files->close_files();
+  }
 }
 
 void CaptureThread::post_file_task(std::function<void(CaptureFiles&)> task, std::function<void()> handler) {

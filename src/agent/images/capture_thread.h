@@ -34,6 +34,8 @@ class CaptureThread {
   // Ranks that have stayed on this host during a move keep their files.
   std::shared_ptr<CaptureState> start_attempt(double memory_share, bool is_move);
   void end_attempt() { state_.reset(); }
+  // This host has no node any more. Storage keeps the state of the last attempt until it has one again.
+  void close_files();
   // Does nothing outside an attempt. Throws std::system_error if the thread cannot start.
   void start_capture(CaptureRequest request);
   // Runs `task` on the thread, and then `handler` on the loop. Neither runs outside an attempt, or without a thread.
@@ -42,6 +44,7 @@ class CaptureThread {
  private:
   JournalThread thread_;
   std::shared_ptr<CaptureState> state_;
+  std::weak_ptr<CaptureFiles> last_files_;
   std::shared_ptr<CaptureFiles> staying_files_;  // if the last capture had CapturePurpose::kStay
 };
 

@@ -1,7 +1,5 @@
 #include "agent/images/image_command_server.h"
 
-#include <sys/socket.h>
-
 #include "storage/failure.h"
 
 namespace libra {
@@ -14,7 +12,7 @@ constexpr std::size_t kMaxClientCount = 16;
 ImageCommandServer::ImageCommandServer(EventLoop& loop, std::uint64_t job_id)
     : loop_(loop),
       listener_(open_job_listener(JobSocketKind::kCommand, job_id)),
-      watch_(loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_client(); }) {}
+      watch_(std::in_place, loop, listener_.get(), EPOLLIN, [this](std::uint32_t) { accept_client(); }) {}
 
 void ImageCommandServer::set_request_handler(std::function<void(ImageRequest)> on_request) {
   on_request_ = std::move(on_request);
@@ -30,10 +28,12 @@ void ImageCommandServer::repeat_requests() {
   if (request) on_request_(*request);
 }
 
-void ImageCommandServer::redirect_clients() {
-  ::shutdown(listener_.get(), SHUT_RD);  // The clients must not reconnect here.
-  for (Client& client : clients_) client.is_served = true;
+void ImageCommandServer::close_sockets(bool has_node_moved) {
+  watch_.reset();
+  listener_ = {};
+  for (Client& client : clients_) client.is_served = has_node_moved;
   answer_served_clients({false, "its node has left this host; repeat the command on another one", true});
+  clients_.clear();
 }
 
 void ImageCommandServer::handle_round_start(ImageRequest purpose) {

@@ -17,8 +17,8 @@ class ImageCommandServer {
   void set_request_handler(std::function<void(ImageRequest)> on_request);
   // No round has served the waiting clients.
   void repeat_requests();
-  // This host has no node after a move.
-  void redirect_clients();
+  // This host has no node any more. After a move, the clients can ask another agent.
+  void close_sockets(bool has_node_moved);
   // The round serves the requests so far that `purpose` includes.
   void handle_round_start(ImageRequest purpose);
   void answer_served_clients(const ImageCommandResult& result);
@@ -39,7 +39,7 @@ class ImageCommandServer {
   EventLoop& loop_;
   std::function<void(ImageRequest)> on_request_;
   FileDescriptor listener_;
-  Watch watch_;
+  std::optional<Watch> watch_;
   std::list<Client> clients_;
 };
 

@@ -68,6 +68,7 @@ class ImageService final : private FreezeHost {
   // The move has been decided, so the ranks stay frozen after the end of the capture.
   void end_moved_nodes() { move_capture_ ? move_capture_->end_nodes() : void(); }
   ImageChannels& get_channels() { return channels_; }
+  void close_commands(bool has_node_moved) { commands_->close_sockets(has_node_moved); }
   // Afterwards only destroy this.
   std::unique_ptr<ImageCommandServer> release_commands() { return std::move(commands_); }
   // Adopted ranks count as restored from this call on.

@@ -1,5 +1,7 @@
 #include "agent/moves/move_leader.h"
 
+#include "agent/event_log.h"
+
 namespace libra {
 namespace {
 
@@ -46,14 +48,16 @@ void MoveLeader::check_for_returning_host() {
 
 void MoveLeader::handle_decision(const std::optional<FreezeObjection>& objection) {
   if (is_stopped_) return;
+  if (objection) EventLog().record_event("move_objection", objection->text);
   if (objection) return handle_objection(*objection);
   phase_ == Phase::kPreparing ? start_round(true) : commit_move();
 }
 
-// After the commit, the members of the next attempt tell the requesters the outcome.
+// After the commit, the members of the next attempt tell the requesters the outcome. A drain is repeated there.
 void MoveLeader::stop() {
   if (std::exchange(is_stopped_, true) || phase_ == Phase::kCommitted) return;
   std::ranges::move(std::exchange(queue_, {}), std::back_inserter(batch_));
+  std::erase_if(batch_, [](const RequestNotice& notice) { return notice.request.is_drain; });
   refuse_batch("the job is ending or restarting");
 }
 
@@ -66,8 +70,10 @@ void MoveLeader::handle_request(const RequestNotice& notice) {
   const bool are_old_disks_needed = notice.request.is_drain && dependencies_.storage.redundancy.is_incomplete;
   if (is_fulfilled(notice)) return are_ranks_running_ && !are_old_disks_needed ? confirm_request(notice) : void();
   if (notice.epoch < context_.roster.epoch) return;
-  if (is_stopped_ || (!are_ranks_running_ && context_.roster.epoch > 1))
+  if (is_stopped_ || (!are_ranks_running_ && context_.roster.epoch > 1)) {
+    if (notice.request.is_drain) return;
     return service_.send_notice(notice.sender, ResultNotice{notice.id, {false, "the job is ending or restarting"}});
+  }
   if (std::ranges::count(batch_, notice.id, &RequestNotice::id) +
           std::ranges::count(queue_, notice.id, &RequestNotice::id) >
       0)
@@ -229,8 +235,10 @@ void MoveLeader::handle_objection(const FreezeObjection& objection) {
   const bool has_timed_out = objection.kind == Kind::kBusy
                                  ? Clock::now() - batch_time_ > convert_to_duration(context_.job.restart_timeout_s)
                                  : Clock::now() - *objection_time_ > kObjectionTimeout;
-  objection.kind > Kind::kTemporary || has_timed_out ? refuse_batch(objection.text)
-                                                     : timer_.start_after(retry_interval);
+  // A rank that is ending may have crashed, and a drain then waits for the restart.
+  const bool is_final =
+      objection.kind > Kind::kTemporary && (objection.kind != Kind::kEnding || !batch_.front().request.is_drain);
+  is_final || has_timed_out ? refuse_batch(objection.text) : timer_.start_after(retry_interval);
 }
 
 // A host with a notice of shutdown cannot wait for an image. The program's own save would return an error.

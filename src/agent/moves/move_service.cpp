@@ -60,8 +60,9 @@ void MoveService::handle_members(const Roster& roster, const std::vector<Member>
   std::vector<std::uint64_t> failed_ids;
   for (const auto& [id, request] : requests_) {
     const bool is_open = request.notice.request.hosts.empty() || has_source_among_nodes(request.notice.request, roster);
-    const bool has_failed =
-        roster.move ? roster.move->is_reversed() : roster.get_restart_count() > request.restart_count;
+    // A host that is shutting down may end its ranks in every attempt.
+    const int max_restart_count = request.restart_count + (request.notice.request.is_drain ? 1 : 0);
+    const bool has_failed = roster.move ? roster.move->is_reversed() : roster.get_restart_count() > max_restart_count;
     if (is_open && has_failed) failed_ids.push_back(id);
   }
   for (const std::uint64_t id : failed_ids)

@@ -7,6 +7,7 @@
 #include "agent/build_identity.h"
 #include "agent/images/capture_files.h"
 #include "agent/resources/memory_headroom.h"
+#include "agent/resources/memory_reserve.h"
 #include "base/memory_mapping.h"
 #include "storage/directory_owner.h"
 #include "storage/layout.h"
@@ -118,13 +119,17 @@ void TransferReceiver::open_process_files() {
     unopened_files.push_back(&destination);
     sources.push_back({destination.description.byte_count});
   }
-  if (const std::uint64_t available_byte_count = measure_available_memory(); available_byte_count < total_byte_count) {
+  const std::uint64_t available_byte_count = measure_available_memory();
+  const std::uint64_t usable_byte_count = available_byte_count + MemoryReserve::get_total_held_size();
+  if (usable_byte_count < total_byte_count) {
     throw_error(ErrorClass::kNoMemory, "it has {} MiB of available memory, and the ranks need {} MiB",
-                available_byte_count / kMiB, total_byte_count / kMiB);
+                usable_byte_count / kMiB, total_byte_count / kMiB);
   }
   if (sources.empty()) return;
   disk_.create_directory(options_.checkpoint_directory);
-  CaptureFiles capture_files(1);
+  // The images leave the ranks their memory, or a later pass would be refused.
+  CaptureFiles capture_files(std::min(
+      1.0, static_cast<double>(usable_byte_count - total_byte_count) / static_cast<double>(available_byte_count + 1)));
   capture_files.set_directory(options_.checkpoint_directory);
   std::vector<FileDescriptor> files = capture_files.open_files(sources);
   for (std::size_t index = 0; index < files.size(); ++index) {

@@ -10,6 +10,7 @@
 #include <fstream>
 #include <functional>
 #include <system_error>
+#include <utility>
 
 #include "agent/resources/memory_headroom.h"
 #include "base/clock.h"
@@ -62,6 +63,7 @@ MemoryReserve::~MemoryReserve() {
 void MemoryReserve::start_release() {
   thread_ = {};
   is_release_started_ = true;
+  set_held_size(0);
   if (mapping_.empty() || ::madvise(mapping_.data(), mapping_.size(), MADV_FREE) < 0)
     return unmap_prefix(mapping_.size());
   start_thread(&MemoryReserve::release_gradually);
@@ -80,6 +82,7 @@ void MemoryReserve::hold_pages(const std::stop_token& stop_token) {
   for (std::size_t offset = 0; offset < mapping_.size() && !stop_token.stop_requested(); offset += page_size) {
     if (offset % kOptionalAllocationChunkSize == 0 && !has_memory_headroom()) break;
     mapping_[offset] = std::byte{1};
+    set_held_size(offset + page_size);
   }
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -109,6 +112,11 @@ void MemoryReserve::unmap_prefix(std::size_t byte_count) {
   byte_count = std::min(byte_count, mapping_.size());
   if (byte_count > 0) ::munmap(mapping_.data(), byte_count);
   mapping_ = mapping_.subspan(byte_count);
+  set_held_size(held_size_ - std::min(held_size_, byte_count));
+}
+
+void MemoryReserve::set_held_size(std::size_t byte_count) {
+  total_held_size_ += byte_count - std::exchange(held_size_, byte_count);
 }
 
 }  // namespace libra

@@ -3,6 +3,7 @@
 // (journal/recovery-time.md).
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "base/bytes.h"
@@ -22,14 +23,20 @@ class MemoryReserve {
   // On return the kernel can already take any of them, so they never cause a shortage.
   void start_release();
   bool is_release_started() const { return is_release_started_; }
+  // Of all reserves of this process. The kernel counts these bytes as used, but ranks can have them.
+  static std::size_t get_total_held_size() { return total_held_size_; }
 
  private:
   void start_thread(void (MemoryReserve::*function)(const std::stop_token&));
   void hold_pages(const std::stop_token& stop_token);
   void release_gradually(const std::stop_token& stop_token);
   void unmap_prefix(std::size_t byte_count);
+  void set_held_size(std::size_t byte_count);
 
-  MutableByteView mapping_;  // belongs to the thread while there is one
+  static inline std::atomic<std::size_t> total_held_size_ = 0;
+  // Both belong to the thread while there is one.
+  MutableByteView mapping_;
+  std::size_t held_size_ = 0;
   bool is_release_started_ = false;
   std::jthread thread_;
 };

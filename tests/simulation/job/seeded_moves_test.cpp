@@ -72,8 +72,8 @@ TEST(SeededMoves, NeedNoRestartAndKeepTheCheckpoint) {
     require(count_restarts(job) == 0, "the job restarts without a fault");
     require(std::ranges::is_sorted(job.model.get_start_steps()), "a move loses the checkpoint");
   });
-  expect_coverage(coverage, {"move", "move to survivors", "omitted files", "incomplete checkpoint", "removal of a needed disk", "refusal",
-                             "reversal: a restorer has refused"});
+  expect_coverage(coverage, {"move", "move to survivors", "omitted files", "incomplete checkpoint",
+                             "removal of a needed disk", "refusal", "reversal: a restorer has refused"});
 }
 
 // The faults come during the transfer, the end of the ranks, the vote, the recovery, and the first save.
