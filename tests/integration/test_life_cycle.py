@@ -29,6 +29,12 @@ def test_abort_ends_the_job_with_its_code(runner, error_code, expected_status):
     assert f"errorcode {error_code}" in result.stderr
 
 
+def test_abort_during_the_start_names_no_failed_rank(runner):
+    result = runner.run_mpiexec("-n", 256, "--virtual-nodes", 4, PROGRAM, "abort", 7)
+    assert result.exit_status == 7
+    assert "failed" not in result.stderr
+
+
 def test_finalize_first_deletes_the_attributes_of_self_in_reverse_order(runner):
     result = runner.run_command(PROGRAM, "callbacks")
     assert result.stdout.splitlines() == [

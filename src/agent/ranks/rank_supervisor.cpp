@@ -97,6 +97,8 @@ void RankSupervisor::start_next_rank() {
 // The rank may have sent a request already. It is read only now, since only a running rank gets a reply.
 void RankSupervisor::handle_start(int local_index) {
   add_running_rank(local_index, std::move(*starting_socket_));
+  // An abort ends this rank with the others. An earlier kill would reach them as its failure.
+  if (abort_timer_.is_running()) return;
   // A rank whose start was cancelled has missed the signal that ends the others.
   if (start_state_ == StartState::kOver) return processes_.send_signal(local_index, SIGKILL);
   if (is_suspended_) processes_.send_signal(local_index, SIGSTOP);
