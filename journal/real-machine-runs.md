@@ -200,3 +200,7 @@ After a loss without a spare the ranks ran again in 17.3 s.
 
 **Questions.** Images, moves and the file journal have never run on 32,768 ranks. Does the Fortran model keep its checksum and files there through the target's events, and what does each cost?
 And what do a save, a move and a recovery take with 128 ranks and gigabytes per node? One machine has neither the memory for the first nor separate links and disks for the second.
+
+## 13. Thirty-six machines of eight cores, slowed by the trace
+
+**Question.** The machines of run 9 were fairly even, and moves gained nothing there. What do Libra and MPICH take when the recorded trace slows them, and what do the spares add? It needs 288 cores on separate hosts.
