@@ -201,6 +201,23 @@ After a loss without a spare the ranks ran again in 17.3 s.
 **Questions.** Images, moves and the file journal have never run on 32,768 ranks. Does the Fortran model keep its checksum and files there through the target's events, and what does each cost?
 And what do a save, a move and a recovery take with 128 ranks and gigabytes per node? One machine has neither the memory for the first nor separate links and disks for the second.
 
+**The Fortran model** (9ae7140b) had 32,768 ranks of 6.5 MB on 256 machines, and 14 spares. After 200 steps its checksum and all 1,792 files equalled an undisturbed run's. It took 1,176 s instead of 442 s.
+
+| Event | Until the next step, s |
+|---|---|
+| the policy moved 13 nodes before the first image, which was therefore confirmed only after 215 s | 31, with that image's freeze |
+| a machine stops while it writes a history file, and is destroyed | 31; 77 steps were repeated |
+| two machines are destroyed, the second during the restore | 60; 36 steps were repeated |
+| eight agents get SIGTERM, and their machines are cut off after 39 s | **the drain had not ended.** The job survived the loss of all eight in 45 s, and repeated 64 steps |
+| `libra stop`; a resume on the remaining 259 machines | 30 to stop, 14 to resume |
+
+- **The drain failed because of a leak.** A host that a node had left kept its images, 1.55 GB of 4. As a spare it then refused a node, and each refusal repeated the transfers of all eight hosts, at 11 s per round.
+- An attempt's first image stalled its step by 9 s, and a later one by 4.5 s. The steps during a save were not visibly slower. It was confirmed after 65 to 107 s, and after 25 s without pacing.
+- One machine got 128 busy loops, which left its ranks 55% of the core. It did not move: it was a fast machine, and the job waited for others, of which 16 were named at 40 to 58%. A machine has to be slowed relative to the others, not to itself.
+
+**128 ranks of 26 MB on each of ten machines,** with 221 MB of collective output per node and record, also ended with the checksum and the files of an undisturbed run. An image stalled a step by 2.4 s and was confirmed after 57 s.
+A drain paused the job for 39.6 s, of which the transfer of 3.6 GB took 31 s; plain TCP between those two machines gave 119 MB/s, so that is the link. A loss 20 s later cost 59 s, since the drain's repair had not ended and took 36 s of them.
+
 ## 13. Thirty-six machines of eight cores, slowed by the trace
 
 **Question.** The machines of run 9 were fairly even, and moves gained nothing there. What do Libra and MPICH take when the recorded trace slows them, and what do the spares add? It needs 288 cores on separate hosts.

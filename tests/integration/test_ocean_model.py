@@ -28,6 +28,13 @@ def test_results_depend_on_the_work_but_not_on_the_nodes(runner, tmp_path):
     assert len(compare_digests(digests, other_digests)) == 2 * len(digests)
 
 
+def test_the_box_of_a_single_group_equals_the_global_file(runner, tmp_path):
+    options = ["--steps", 2, "--group-size", 12, "--history"]
+    _, [box] = run_model(runner, tmp_path / "first", 3, *options, "boxes")
+    _, [whole] = run_model(runner, tmp_path / "second", 3, *options, "collective")
+    assert box == whole._replace(name="history-box-00000-00000.dat")
+
+
 def test_stop_file_ends_the_run_after_a_record(runner, tmp_path):
     (tmp_path / "stop").touch()
     stopped = run_model(runner, tmp_path / "first", 1, "--stop-file", tmp_path / "stop")
