@@ -252,6 +252,11 @@ void RecoveryProtocol::rebuild_shards(const CopyMap& copies) {
   }
   capture_failure([this] { context_.store.remove_stale_rank_files(); });
   context_.tolerated_loss_count = state.tolerated_loss_count;
+  // The hosts beyond the nodes of an image become spares, which serve no files. If the code does not tolerate the loss
+  // of so many, the files stay together, and the next attempt recalls their holders.
+  const std::ptrdiff_t surplus_count = options_.placement.get_node_count() - std::ssize(checkpoint.mapping_rank_counts);
+  if (checkpoint.is_image && surplus_count > options_.get_layout().get_loss_count())
+    return write_commit_record(std::nullopt);
   unprotected_nodes_ = std::move(state.unprotected_nodes);
   context_.has_misplaced_files = std::ranges::any_of(
       copies.files, [](const auto& entry) { return entry.second.count > (entry.second.is_in_place ? 1 : 0); });

@@ -278,6 +278,23 @@ def test_memory_that_a_spare_has_reserved_counts_as_available(job):
     check_no_step_repeats(job.read_stdout(), job.read_stderr())
 
 
+@pytest.mark.parametrize("source", ["disks", "archive"])
+def test_image_resumes_on_far_more_hosts_than_it_has_nodes(job, source):
+    options = ("-n", 6, "--archive-dir", job.directory / "archive") if source == "archive" else ("-n", 6)
+    model = (get_program_path("unported_model"), job.directory, "files", "lines")
+    job.start_hosts(2, 0, *options, *model)
+    job.wait_for_output("step 3\n")
+    job_id = read_job_id(job.jobs[0].find_rank(0).parent_pid)
+    assert job.runner.run_command(get_tool_path("libra"), "stop", job_id).exit_status == 0
+    for host in range(2):
+        assert job.jobs[host].wait().exit_status == 75
+        job.erase_disk(host) if source == "archive" else job.get_disk_path(host).rename(job.get_disk_path(host + 3))
+    job.start_hosts(6, 0, "--resume", *options, *model)
+    job.finish(range(6), ["."])
+    assert "started" not in job.read_stdout()
+    check_rank_files(job.directory, job.read_stdout())
+
+
 def test_host_that_returns_gets_its_node_back(job):
     job_id = job.start_model(3, 0)
     drain_hosts(job.runner, job_id, "node-1")

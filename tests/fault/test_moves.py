@@ -94,9 +94,11 @@ def test_ranks_that_stay_keep_their_processes_and_sockets(image_job, wrapper):
 
 
 def test_large_ranks_are_sent_ahead(image_job):
-    job_id = start_model(image_job, features=["large"], ranks=4, nodes=2)
+    report_path = image_job.directory / "report.json"
+    job_id = start_model(image_job, "--report-json", report_path, features=["large"], ranks=4, nodes=2)
     drain_hosts(image_job.runner, job_id, "node-1")
     finish_without_repetition(image_job)
+    assert json.loads(report_path.read_text())["move_phases"]["transfer_s"] > 0
     sent_sizes = dict(value.split() for _, value in image_job.events.list_events("transfer"))
     assert int(sent_sizes["final"]) < int(sent_sizes["ahead"])
 

@@ -111,3 +111,10 @@ def test_an_accepted_descriptor_limit_suffices_for_links_to_all_nodes(runner, re
 def test_a_spare_stays_if_all_nodes_rename_their_directories(runner):
     """spare_leaves_job_if_directories_are_moved"""
     run_scenario(runner, "ASpareRestartsItsJobAlthoughAllRerunsHaveRenamedTheirDirectories", "have started another")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="spares cannot tell the loss of all nodes from a partition"
+)
+def test_a_job_outlives_the_only_new_host_of_a_move(runner):
+    run_scenario(runner, "AJobOutlivesTheOnlyNewHostOfAMove", "has had no contact with its job", "job_simulation")

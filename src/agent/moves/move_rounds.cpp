@@ -95,6 +95,9 @@ void MoveRounds::freeze_node(ImageRequest) {
 // After the handover the ranks stay frozen until the attempt stops.
 void MoveRounds::handle_decision(const std::optional<FreezeObjection>& objection, bool) {
   if (objection || !step_.is_handover) end_step();
+  // A node that stays has waited for the transfers of the others until now.
+  if (!objection && step_.is_handover && do_ranks_stay())
+    dependencies_.service.get_pause_meter().end_phase(PausePhase::kTransfer);
   if (objection) dependencies_.service.get_transfers().drop_move(step_.move.id);
   if (leader_) leader_->handle_decision(objection);
 }

@@ -75,23 +75,5 @@ TEST_F(MoveScenario, DISABLED_AJobOutlivesTheOnlyNewHostOfAMove) {
   EXPECT_TRUE(job.run_agents()) << job.cluster.get_agent(0).outcome->text;
 }
 
-TEST_F(JobScenario, DISABLED_AnImageOfFewerNodesResumesOnAllHosts) {
-  for (const std::vector<int>& lost_hosts : {std::vector{0, 1, 2}, {2, 3, 4}, {1, 2, 4}}) {
-    SimulatedJob& job =
-        start_job({.cluster = {.node_count = 5, .is_exit_provable = true, .should_restart_on_survivors = true},
-                   .takes_images = true},
-                  0);
-    for (int index = 0; index < std::ssize(lost_hosts); ++index) {
-      wait_for_start_count(index + 1);
-      job.kill_agent(lost_hosts[index]);
-    }
-    wait_for_step(1);
-    const std::int64_t step = job.model.get_confirmed_step();
-    for (int host = 0; host < 5; ++host) job.cut_power(host);
-    EXPECT_FALSE(job.run_to_end());
-    expect_resume(step);
-  }
-}
-
 }  // namespace
 }  // namespace libra::simulation

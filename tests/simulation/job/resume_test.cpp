@@ -147,5 +147,31 @@ TEST_F(ResumeScenario, TheOnlyNodeCreatesNoJobWhileNoRendezvousHostAnswers) {
   EXPECT_THAT(job.cluster.get_agent(host).outcome->text, HasSubstr("no agent answered through --rendezvous"));
 }
 
+// The job has lost all other hosts before its first image, whose nodes are therefore those of `holders`.
+TEST_F(JobScenario, AnImageOfFewerNodesResumesOnAllHosts) {
+  const std::vector<std::pair<int, std::set<int>>> cases{
+      {5, {0, 1}}, {5, {3, 4}}, {5, {0, 3}}, {8, {1, 4, 7}}, {8, {3, 4, 5, 6, 7}}, {12, {0, 2, 5, 9, 10, 11}}};
+  for (const int redundancy : {0, 1, 2}) {
+    for (const auto& [node_count, holders] : cases) {
+      SCOPED_TRACE(format_text("redundancy {}, holders {}", redundancy, testing::PrintToString(holders)));
+      SimulatedJob& job = start_job(
+          {.cluster = {.node_count = node_count, .is_exit_provable = true, .should_restart_on_survivors = true},
+           .redundancy = redundancy,
+           .takes_images = true},
+          0);
+      for (int host = 0, start_count = 0; host < node_count; ++host) {
+        if (holders.contains(host)) continue;
+        wait_for_start_count(++start_count);
+        job.kill_agent(host);
+      }
+      wait_for_step(1);
+      const std::int64_t step = job.model.get_confirmed_step();
+      for (const int host : holders) job.cut_power(host);
+      EXPECT_FALSE(job.run_to_end());
+      expect_resume(step);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace libra::simulation
