@@ -523,6 +523,8 @@ void Attempt::handle_host_failure(const std::string& reason) {
 std::string Attempt::format_status(std::vector<WaitReport> reports) const {
   std::string text = format_job_status(std::move(reports), roster_.placement, roster_.node_numbers);
   if (!redundancy_) return text;
+  if (redundancy_->is_incomplete)
+    return text + format_text("  {} needs the disks of the hosts that the job has left\n", checkpoint_.describe());
   return text + format_text("  checkpoint of {}: {}{}\n", checkpoint_.describe(),
                             storage::describe_redundancy(redundancy_->tolerated_loss_count),
                             redundancy_->is_repairing ? ", under repair" : "");

@@ -188,6 +188,7 @@ def test_job_continues_if_the_drained_hosts_vanish_before_the_next_image(job, di
     start_drain_without_checkpoint_files(job, disk_faults)
     remove_drained_hosts(job)
     job.wait_for_steps()
+    assert "image 1 needs the disks" in job.runner.run_command(get_tool_path("libra"), "status").stdout
     disk_faults.clear_rules()
     job.events.wait_for_checkpoint(3, 2)
     assert "restarting" not in job.read_stderr()

@@ -33,7 +33,7 @@ def test_a_node_leaves_its_slow_host(runner, join_job, tmp_path):
     wait_until(lambda: not list_image_files(join_job.jobs[1]), "the old host to free its images")
     (tmp_path / "finish").touch()
     first, _, spare = join_job.wait_for_success()
-    assert "rank=1 " in spare.stdout
+    assert "rank=1 " in spare.stdout and "the host of node 1 (" in first.stderr
     assert first.stdout.count("rank 0 has moved") == int(re.findall(r"steps=(\d+)", first.stdout)[0])
     report = json.loads((tmp_path / "report.json").read_text())
     assert (report["move_count"], report["restart_count"], report["discarded_s"]) == (1, 0, 0)

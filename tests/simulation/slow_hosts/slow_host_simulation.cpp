@@ -42,6 +42,7 @@ TEST(SlowHosts, AHostAtHalfSpeedIsLeftWithin120Seconds) {
                                                     .pause_s = 14},
                                                    300);
       EXPECT_THAT(cluster.move_request_times_s, ElementsAre(AllOf(Gt(kFaultTimeS), Lt(kFaultTimeS + 60))));
+      EXPECT_THAT(cluster.naming_times_s, ElementsAre(Pair(1, AllOf(Gt(kFaultTimeS), Lt(kFaultTimeS + 60)))));
       EXPECT_GE(cluster.hosts[1], node_count);
       EXPECT_LE(cluster.max_round_size, 21);
     }
@@ -120,11 +121,15 @@ TEST(SlowHosts, NothingMovesForTheProgramsOwnImbalance) {
 }
 
 TEST(SlowHosts, NothingMovesWhenAllNodesSlowDownTogether) {
-  const auto get_speed = [](int host, double time_s) { return host < 32 && time_s > kFaultTimeS ? 0.3 : 1; };
   const auto get_work_s = [](int node_index, double) { return node_index == 3 ? 1.5 : 1; };
-  const SimulatedCluster cluster = run_cluster({.get_speed = get_speed, .get_work_s = get_work_s}, kLongRunS);
-  EXPECT_THAT(cluster.move_request_times_s, IsEmpty());
-  EXPECT_THAT(cluster.naming_times_s, IsEmpty());
+  for (const bool are_spares_slow : {false, true}) {
+    const auto get_speed = [=](int host, double time_s) {
+      return (host < 32 || are_spares_slow) && time_s > kFaultTimeS ? 0.3 : 1;
+    };
+    const SimulatedCluster cluster = run_cluster({.get_speed = get_speed, .get_work_s = get_work_s}, kLongRunS);
+    EXPECT_THAT(cluster.move_request_times_s, IsEmpty());
+    EXPECT_THAT(cluster.naming_times_s, IsEmpty());
+  }
 }
 
 TEST(SlowHosts, NothingMovesWhenNoSpareIsFaster) {
