@@ -449,6 +449,7 @@ void Attempt::handle_rollback(const std::string& error) {
 
 void Attempt::handle_output_recovery(const OutputRecoveryResult& result) {
   std::ranges::for_each(result.messages, agent_.print_diagnostic);
+  journal_.handle_replaced_paths(result.replaced_paths);
   if (!result.error.empty() && roster_.move) return abandon_move(result.error);
   if (!result.error.empty()) return agent_.membership.report_cause({StopKind::kInterrupt, 1, result.error});
   if (!roster_.move && images_->find_restoration() != nullptr) return images_->find_restoration()->provide_files();

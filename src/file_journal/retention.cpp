@@ -166,7 +166,7 @@ void prune_root(const RootDirectory& root, Interval oldest_boundary) {
       if (entry < oldest_boundary) root.discard_entry(prefix, entry);
     }
   }
-  for (const char* prefix : {kRunningPrefix, kEndedPrefix, kOwnerPrefix, kUndonePrefix}) {
+  for (const char* prefix : {kRunningPrefix, kEndedPrefix, kOwnerPrefix, kUndonePrefix, kReplacedPrefix}) {
     for (const Interval entry : root.list_entries(prefix)) {
       if (entry.generation < oldest_boundary.generation) remove_tree(root.get_path(prefix, entry));
     }

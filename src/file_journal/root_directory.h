@@ -19,6 +19,8 @@ inline constexpr char kPrunedPrefix[] = "pruned-";      // lists paths of this i
 inline constexpr char kRemovedPrefix[] = "removed-";  // what a rollback has removed; the second number makes it unique
 inline constexpr char kCheckedPrefix[] = "checked-";  // see keep_truncated_files
 inline constexpr char kOwnerPrefix[] = "owner-";      // a node of this generation prunes the root
+// Lists paths that a move has rewritten, which voids their records of earlier generations. The second number is the node.
+inline constexpr char kReplacedPrefix[] = "replaced-";
 inline constexpr char kRollbackMarkerName[] = "rollback";  // exists during a rollback, which touches it
 inline constexpr char kConfirmationMarkerName[] = "has-confirmed";
 
@@ -68,7 +70,7 @@ std::vector<RootDirectory> find_roots(const JobLocation& job);
 // Returns the roots that earlier series with the job's working directory and checkpoint directory have left.
 std::vector<RootDirectory> find_earlier_roots(const JobLocation& job);
 
-// The lists of kUndonePrefix and kPrunedPrefix.
+// The lists of kUndonePrefix, kPrunedPrefix and kReplacedPrefix.
 void write_path_list(const std::string& path, const std::set<std::string>& paths);
 std::set<std::string> read_path_list(const std::string& path);
 

@@ -33,6 +33,19 @@ std::set<std::uint32_t> RootKeeper::list_stamped_generations() const {
   return generations;
 }
 
+// A host that the job has lost keeps the intervals of that attempt. A rollback skips them once an interval follows that its checkpoint includes.
+void RootKeeper::supersede_records(const std::set<std::string>& paths, Interval checkpoint_boundary) {
+  for (const RootDirectory& root : list_roots()) {
+    const std::set<Interval> intervals = root.list_entries(kIntervalPrefix);
+    if (intervals.empty()) continue;
+    write_path_list(root.get_path(kReplacedPrefix, {generation_, node_index_}), paths);
+    if (history_.includes(*intervals.rbegin())) continue;
+    const Interval last_saved{checkpoint_boundary.generation, checkpoint_boundary.boundary - 1};
+    const bool precedes_checkpoint = intervals.rbegin()->generation < checkpoint_boundary.generation;
+    create_directories(root.get_path(kIntervalPrefix, precedes_checkpoint ? last_saved : Interval{generation_, 0}));
+  }
+}
+
 void RootKeeper::remove_checkpoint_markers() {
   for (const RootDirectory& root : list_roots()) ::unlink(root.get_path(kCheckpointMarkerName).c_str());
 }

@@ -44,7 +44,12 @@ bool has_saved_bytes(const File& file, std::uint64_t offset, const SavedBytes& b
 
 class PlanReader {
  public:
-  PlanReader(const RootDirectory& root, const JobLocation& job) : root_(root), job_(job) {}
+  PlanReader(const RootDirectory& root, const JobLocation& job) : root_(root), job_(job) {
+    for (const Interval entry : root.list_entries(kReplacedPrefix)) {
+      for (const std::string& path : read_path_list(root.get_path(kReplacedPrefix, entry)))
+        replacement_generations_[path] = entry.generation;
+    }
+  }
 
   void read_interval(Interval interval) {
     interval_ = interval;
@@ -66,8 +71,9 @@ class PlanReader {
       const std::uint64_t inode = std::strtoull(name.c_str() + name.find('-') + 1, nullptr, 16);
       if (name.starts_with(kFileLogPrefix)) read_file_log(directory_ + '/' + name, inode);
       if (!name.starts_with(kMoveLogPrefix)) continue;
-      for (const LoggedRecord& record : read_log(directory_ + '/' + name))
-        plan_.moves[inode].push_back(relocate_path(record.path));
+      for (const LoggedRecord& record : read_log(directory_ + '/' + name)) {
+        if (!is_replaced(record.path)) plan_.moves[inode].push_back(relocate_path(record.path));
+      }
     }
     const std::set<std::string> name_set(names.begin(), names.end());
     for (auto& [path, entry] : plan_.entries) {
@@ -96,8 +102,17 @@ class PlanReader {
            first.st_dev == second.st_dev && first.st_ino == second.st_ino;
   }
 
-  // Returns an empty path for a file that belongs to the original of a copied tree.
+  bool is_replaced(const std::string& path) const {
+    for (std::size_t size = path.size(); size > 0 && size != std::string::npos && !replacement_generations_.empty(); size = path.rfind('/', size - 1)) {
+      const auto entry = replacement_generations_.find(path.substr(0, size));
+      if (entry != replacement_generations_.end() && entry->second > interval_.generation) return true;
+    }
+    return false;
+  }
+
+  // Returns an empty path for a file that belongs to the original of a copied tree, or that a later move has replaced.
   std::string relocate_path(const std::string& path) const {
+    if (is_replaced(path)) return "";
     if (previous_directory_.empty() || is_in_directory(path.c_str(), job_.working_directory.c_str())) return path;
     if (is_in_directory(path.c_str(), previous_directory_.c_str()))
       return job_.working_directory + path.substr(previous_directory_.size());
@@ -159,6 +174,7 @@ class PlanReader {
   const RootDirectory& root_;
   const JobLocation& job_;
   UndoPlan plan_;
+  std::map<std::string, std::uint32_t> replacement_generations_;  // by path, the last one
   std::optional<Interval> first_interval_;
   // Of the interval that is being read.
   Interval interval_;

@@ -4,17 +4,23 @@
 #pragma once
 
 #include "storage/environment.h"
+#include "storage/output_restorer.h"
 
 namespace libra::storage {
 
 // Throws Error.
 void record_moved_files(Disk& disk, const NodeOptions& options, const AttemptRecord& attempt,
-                        const std::set<std::string>& paths);
+                        const MoveChanges& changes);
 
-// Renames the listed files of each move that the attempt does not continue. Call it after the rollback. Returns lines
-// for stderr. Throws Error.
-std::vector<std::string> set_aside_moved_files(Disk& disk, const std::vector<std::string>& node_directories,
-                                               const NodeOptions& options, SeriesId series,
-                                               const std::optional<CommitRecord>& checkpoint);
+struct UndoneMoves {
+  std::set<std::string> displaced_paths;  // that the moves have written or renamed
+  std::vector<std::string> messages;      // for stderr
+};
+
+// Renames the listed files of each move that the attempt does not continue, and brings back the host's own entries.
+// Call it after the rollback. Throws Error.
+UndoneMoves set_aside_moved_files(Disk& disk, const std::vector<std::string>& node_directories,
+                                  const NodeOptions& options, SeriesId series,
+                                  const std::optional<CommitRecord>& checkpoint);
 
 }  // namespace libra::storage

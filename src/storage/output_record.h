@@ -35,6 +35,14 @@ struct HostFile {
   LIBRA_FIELDS(entry, identity, directory_identity, is_open, is_carried, has_vanished)
 };
 
+// A name on a disk of the host that the rank has removed or renamed. Another host may still have an entry there.
+struct RemovedPath {
+  FileIdentity directory_identity;  // the default if the directory is gone too
+  bool was_saved = false;           // an earlier section had it, so the job has made or changed that entry
+
+  LIBRA_FIELDS(directory_identity, was_saved)
+};
+
 // Writes that a save could not make itself: a buffer of a busy thread, or the mark that an HDF5 file is closed.
 struct FilePatch {
   std::string path;
@@ -70,11 +78,13 @@ struct OutputRecord {
   std::map<std::string, HostFile> host_files;
   std::vector<FilePatch> patches;
   InputRecord inputs;
+  std::map<std::string, RemovedPath> removed_paths;
 
   bool is_empty() const {
-    return host_files.empty() && patches.empty() && inputs.checksums.empty() && inputs.written_path_checksums.empty();
+    return host_files.empty() && patches.empty() && inputs.checksums.empty() && inputs.written_path_checksums.empty() &&
+           removed_paths.empty();
   }
-  LIBRA_FIELDS(host, unix_time_ns, host_files, patches, inputs)
+  LIBRA_FIELDS(host, unix_time_ns, host_files, patches, inputs, removed_paths)
 };
 
 // Passes the next `byte_count` bytes of a section to `consumer`, in parts.

@@ -75,7 +75,7 @@ void create_entry(const std::string& path, const FileEntry& entry, const Section
 }
 
 // Returns whether the contents at `path` have changed.
-bool write_entry(const std::string& path, const FileEntry& entry, const SectionReader& reader,
+bool write_entry(const std::string& path, const FileEntry& entry, const SectionReader& reader, MoveChanges& changes,
                  std::vector<std::string>& messages) {
   const bool is_directory = entry.type == FileType::kDirectory;
   const std::filesystem::path directory = is_directory ? path : std::filesystem::path(path).parent_path().string();
@@ -96,6 +96,7 @@ bool write_entry(const std::string& path, const FileEntry& entry, const SectionR
   if (inspect_host_file(path)) {
     const std::string kept_path = find_unused_path(path + ".replaced");
     disk.rename_file(path, kept_path);
+    changes.displaced_paths.try_emplace(path);
     messages.push_back(
         format_text("warning: {} differs from the file in the checkpoint, and is now {}", path, kept_path));
   }
@@ -137,7 +138,7 @@ std::map<int, std::map<std::string, std::string>> OutputRestorer::plan_writes(
     const bool is_same_host = section.record.host.is_same_host(host);
     const bool is_disk_intact = is_same_host && has_saved_file(section.record);
     for (const auto& [path, file] : section.record.host_files) {
-      const bool belongs_to_user = is_same_host && !file.is_open && !is_saved_file(path, file) &&
+      const bool belongs_to_user = is_same_host && !file.is_open && !is_displaced(path) && !is_saved_file(path, file) &&
                                    read_directory_identity(path) == file.directory_identity &&
                                    (is_disk_intact || inspect_host_file(path));
       if (!file.has_vanished && !belongs_to_user) copies_by_path[path].push_back({rank, &section.record, &file});
@@ -176,8 +177,58 @@ std::map<int, std::map<std::string, std::string>> OutputRestorer::plan_writes(
   return writes;
 }
 
-std::vector<std::string> OutputRestorer::restore_files(std::set<std::string>* moved_paths) const {
+bool OutputRestorer::is_displaced(const std::string& path) const {
+  for (std::filesystem::path prefix = path; !displaced_paths_.empty() && prefix.has_relative_path();
+       prefix = prefix.parent_path()) {
+    if (displaced_paths_.contains(prefix)) return true;
+  }
+  return false;
+}
+
+// On the disk of the save, the journal has rolled the name back, so an entry there is the user's. Ranks that were here
+// before may use it too.
+bool OutputRestorer::is_stale_entry(const std::string& path, const RemovedPath& removed_path,
+                                    const HostIdentity& writer) const {
+  if (!inspect_host_file(path) || classify_file_system(path) == FileSystemKind::kShared) return false;
+  const HostIdentity host = HostIdentity::read_own();
+  const FileIdentity& directory_identity = removed_path.directory_identity;
+  if (writer.is_same_host(host) &&
+      (directory_identity == FileIdentity() || directory_identity == read_directory_identity(path)))
+    return false;
+  return std::ranges::none_of(sections_, [&](const auto& entry) {
+    const OutputRecord& record = entry.second.record;
+    const auto child = record.host_files.lower_bound(path + '/');
+    const bool may_read_entry = !removed_path.was_saved && record.host.is_same_host(host) && !writer.is_same_host(host);
+    return may_read_entry || record.host_files.contains(path) || record.inputs.checksums.contains(path) ||
+           (child != record.host_files.end() && child->first.starts_with(path + '/'));
+  });
+}
+
+// A directory precedes its entries, and takes them along.
+void OutputRestorer::set_aside_stale_entries(MoveChanges& changes, std::vector<std::string>& messages) const {
+  for (const auto& [rank, section] : sections_) {
+    for (const auto& [path, removed_path] : section.record.removed_paths) {
+      if (!is_stale_entry(path, removed_path, section.record.host)) continue;
+      const std::string kept_path = find_unused_path(path + ".replaced");
+      if (const Outcome failure = capture_failure([&] { PosixDisk().rename_file(path, kept_path); })) {
+        if (inspect_host_file(path))
+          messages.push_back(format_text("warning: rank {} has removed {} on {}, but the entry on this host stays: {}",
+                                         rank, path, section.record.host.name, failure->text));
+        continue;
+      }
+      changes.displaced_paths[path] = removed_path.was_saved ? "" : kept_path;
+      PosixDisk().sync_directory(std::filesystem::path(path).parent_path());
+      messages.push_back(format_text("warning: rank {} has removed {} on {}, so the entry on this host is now {}", rank,
+                                     path, section.record.host.name, kept_path));
+    }
+  }
+}
+
+std::vector<std::string> OutputRestorer::restore_files(MoveChanges* move_changes) const {
   std::vector<std::string> messages;
+  MoveChanges restart_changes;
+  MoveChanges& changes = move_changes != nullptr ? *move_changes : restart_changes;
+  set_aside_stale_entries(changes, messages);
   std::set<std::string> changed_paths;
   for (const auto& [rank, destinations] : plan_writes(messages)) {
     const Section& section = sections_.at(rank);
@@ -187,13 +238,13 @@ std::vector<std::string> OutputRestorer::restore_files(std::set<std::string>* mo
       const auto destination = destinations.find(path);
       if (destination == destinations.end()) {
         reader(file.get_stored_size(), [](ByteView) {});
-      } else if (write_entry(destination->second, file.entry, reader, messages)) {
+      } else if (write_entry(destination->second, file.entry, reader, changes, messages)) {
         changed_paths.insert(destination->second);
-        if (moved_paths != nullptr) moved_paths->insert(destination->second);
+        changes.written_paths.insert(destination->second);
       }
     }
   }
-  if (!changed_paths.empty() && moved_paths == nullptr) {
+  if (!changed_paths.empty() && move_changes == nullptr) {
     const std::size_t other_count = changed_paths.size() - 1;
     const std::string others = format_text(" and {} other file{}", other_count, other_count == 1 ? "" : "s");
     messages.push_back(format_text("restored {}{} from the checkpoint on {}", *changed_paths.rbegin(),
@@ -248,6 +299,7 @@ OutputHistory OutputRestorer::get_history(int rank, bool are_inputs_read_again) 
   if (section == sections_.end()) return history;
   if (!are_inputs_read_again) history.inputs = section->second.record.inputs;
   for (const auto& [path, file] : section->second.record.host_files) history.host_paths.insert(path);
+  history.removed_paths = section->second.record.removed_paths;
   return history;
 }
 

@@ -17,6 +17,9 @@ namespace {
 constexpr std::array<std::string_view, 8> kSystemDirectories{"/dev/", "/etc/", "/lib/", "/proc/",
                                                              "/run/", "/sys/", "/usr/", "/var/lib/"};
 
+// Beyond this, a section omits names that no section has had, so that temporary files do not make it grow for ever.
+constexpr std::size_t kMaxRemovedPathCount = 1024;
+
 bool is_case_file(const std::string& path) {
   const auto is_prefix = [&](std::string_view directory) { return path.starts_with(directory); };
   return (std::ranges::none_of(kSystemDirectories, is_prefix) || is_prefix("/dev/shm/")) && !path.ends_with(".pyc") &&
@@ -112,7 +115,7 @@ void OutputTracker::add_uses(const PathUses& uses) {
     if (uses.excluded_paths.contains(path)) continue;
     history_.inputs.written_path_checksums.insert(compute_path_checksum(path));
     history_.inputs.checksums.erase(path);
-    if (should_carry(path)) history_.host_paths.insert(path);
+    add_changed_path(path);
   }
   follow_renamed_directories(uses.changed_paths);
   for (const std::string& path : uses.read_paths) {
@@ -121,6 +124,26 @@ void OutputTracker::add_uses(const PathUses& uses) {
       continue;
     if (const std::optional<std::uint64_t> checksum = compute_input_checksum(path))
       history_.inputs.checksums[path] = *checksum;
+  }
+}
+
+void OutputTracker::add_changed_path(const std::string& path) {
+  if (should_carry(path)) {
+    history_.host_paths.insert(path);
+  } else if (history_.removed_paths.size() < kMaxRemovedPathCount &&
+             should_carry(std::filesystem::path(path).parent_path()) && !has_entry(path)) {
+    history_.removed_paths.try_emplace(path);
+  }
+}
+
+// Any rank may have created the name again.
+void OutputTracker::update_removed_paths() {
+  std::erase_if(history_.removed_paths, [](const auto& entry) { return has_entry(entry.first); });
+  std::map<std::string, FileIdentity> identities;  // by directory
+  for (auto& [path, removed_path] : history_.removed_paths) {
+    const auto [entry, is_new] = identities.try_emplace(std::filesystem::path(path).parent_path());
+    if (is_new) entry->second = read_directory_identity(path);
+    removed_path.directory_identity = entry->second;
   }
 }
 
@@ -176,12 +199,17 @@ OutputSection OutputTracker::create_section(std::vector<FilePatch> patches, Snap
                       .inputs = history_.inputs};
   for (const std::string& path : std::exchange(history_.host_paths, {})) {
     std::optional<HostFile> file = inspect_host_file(path);
-    if (!file) continue;
+    if (!file) {
+      history_.removed_paths[path].was_saved = true;
+      continue;
+    }
     file->directory_identity = read_directory_identity(path);
     file->is_open = open_paths_.contains(path);
     record.host_files.emplace(path, std::move(*file));
     history_.host_paths.insert(path);
   }
+  update_removed_paths();
+  record.removed_paths = history_.removed_paths;
   apply_memory_limit(record.host_files, max_copied_byte_count);
   std::map<std::string, std::string> snapshot_paths = update_snapshots(record.host_files, mode);
   return OutputSection(std::move(record), std::move(snapshot_paths));

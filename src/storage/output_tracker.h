@@ -22,8 +22,9 @@ struct CarryPolicy {
 struct OutputHistory {
   std::set<std::string> host_paths;
   InputRecord inputs;
+  std::map<std::string, RemovedPath> removed_paths;
 
-  LIBRA_FIELDS(host_paths, inputs)
+  LIBRA_FIELDS(host_paths, inputs, removed_paths)
 };
 
 // Absolute paths, which need not exist any more.
@@ -88,6 +89,8 @@ class OutputTracker {
  private:
   bool should_carry(const std::string& path) const;
   std::map<std::string, std::string> update_snapshots(std::map<std::string, HostFile>& files, SnapshotMode mode);
+  void add_changed_path(const std::string& path);
+  void update_removed_paths();
   void follow_renamed_directories(const std::set<std::string>& changed_paths);
 
   CarryPolicy policy_;

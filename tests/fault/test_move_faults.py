@@ -3,18 +3,17 @@
 import filecmp
 import signal
 import time
-from dataclasses import dataclass, field
 from pathlib import Path
 
 import pytest
 
-from support.agent_events import AgentEvents
-from support.image_job import needs_images, read_job_id
+from support.image_job import needs_images
 from support.job import AGENT_PROCESS_NAME
-from support.join_job import JoinJob
 from support.moves import check_no_step_repeats, check_rank_files, drain_hosts, list_image_files, start_drain
+from support.moving_job import MovingJob, mount_private_directories, move_there_and_back
 from support.paths import get_program_path, get_tool_path
 from support.processes import send_signal_if_alive
+from support.scripted_saves import read_tree
 from support.waiting import wait_until
 
 pytestmark = needs_images
@@ -44,56 +43,6 @@ def test_kill_during_a_move(image_job, moment, victim):
         check_no_step_repeats(result.stdout, result.stderr)
 
 
-@dataclass
-class MovingJob(JoinJob):
-    """Each host can have bind mounts of its own, as pairs of a source and a target."""
-
-    events: AgentEvents | None = None
-    mounts: dict[int, tuple[Path, Path]] = field(default_factory=dict)
-
-    def start_command(self, host, *command):
-        if host in self.mounts:
-            script = 'mount --bind "$1" "$2"; cd work; shift 2; exec "$@"'
-            command = ("unshare", "-Urm", "sh", "-ec", script, "sh", *self.mounts[host], *command)
-        super().start_command(host, *command)
-
-    def start_model(self, node_count, spare_count, *features, wrapper=(), options=()):
-        """Returns the job's id."""
-        (self.directory / "work").mkdir(exist_ok=True)
-        model = (
-            *options,
-            *wrapper,
-            get_program_path("unported_model"),
-            self.directory / "work",
-            "files",
-            "lines",
-            *features,
-        )
-        self.start_hosts(node_count, spare_count, "-ppn", 1, "--checkpoint-interval", 3600, *model)
-        self.wait_for_output("step 3\n")
-        self.events.wait_for_members(node_count + spare_count)
-        return read_job_id(self.jobs[0].find_rank(0).parent_pid)
-
-    def wait_for_steps(self):
-        self.wait_for_output("\nstep ", self.read_stdout().count("\nstep ") + 3)
-
-    def kill_rank_on(self, host):
-        (process,) = self.list_rank_processes(host)
-        send_signal_if_alive(process.pid, signal.SIGKILL)
-
-    def list_rank_processes(self, host):
-        """A rank that has moved has the environment, and so the marker, of its first host."""
-        pids = {process.pid for process in self.jobs[host].list_processes() if "LIBRA_RANK" not in process.environment}
-        processes = [process for job in self.all_jobs for process in job.list_processes()]
-        return [process for process in processes if "LIBRA_RANK" in process.environment and process.parent_pid in pids]
-
-    def finish(self, hosts, directories=("work",)):
-        self.wait_for_steps()
-        for name in directories:
-            (self.directory / name / "finish").touch()
-        self.wait_for_success(hosts)
-
-
 @pytest.fixture
 def job(runner, tmp_path, rendezvous, key_file, agent_events):
     return MovingJob(runner, tmp_path, rendezvous, key_file, events=agent_events)
@@ -103,16 +52,6 @@ def job(runner, tmp_path, rendezvous, key_file, agent_events):
 def _needs_mounts(runner, tmp_path):
     if runner.run_command("unshare", "-Urm", "mount", "--bind", tmp_path, tmp_path).exit_status != 0:
         pytest.skip("mount namespaces are unavailable")
-
-
-def mount_private_directories(job, host_count, target_name):
-    """Returns the names of the directories that the hosts see at that name."""
-    (job.directory / target_name).mkdir(exist_ok=True)
-    names = [f"host{host}" for host in range(host_count)]
-    for host, name in enumerate(names):
-        (job.directory / name).mkdir()
-        job.mounts[host] = (job.directory / name, job.directory / target_name)
-    return names
 
 
 def read_anonymous_kib(pid):
@@ -406,3 +345,26 @@ def test_files_on_the_old_host_follow_their_rank(job, restart, features):
     assert (job.directory / "host2" / "rank-1.txt").exists()
     for name in ("host0", "host2"):
         check_rank_files(job.directory / name, job.jobs[0].read_stdout())
+
+
+def read_current_files(job):
+    return {name: text for name, text in read_tree(job.directory / "host1").items() if ".replaced-" not in name}
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+@pytest.mark.parametrize("last_steps", [(), ("crash",)], ids=["none", "restart"])
+def test_names_that_a_rank_has_removed_elsewhere_are_gone_when_it_returns(job, last_steps):
+    first_command = "echo 1 > kept; echo 2 > removed; echo 3 > changed; mkdir old; echo 4 > old/data"
+    move_there_and_back(
+        job, [f"1:{first_command}", "save"], "rm removed && mv old new && echo 5 >> changed", last_steps
+    )
+    job.wait_for_success([0, 1])
+    assert read_current_files(job) == {"kept": "1\n", "changed": "3\n5\n", "new/data": "4\n"}
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_restart_rolls_back_files_that_have_left_their_host_and_returned(job):
+    first_steps = ["1:echo 1 > log; echo 1 > partial", "save", "1:echo 2 >> log; mv partial done; echo 2 >> later"]
+    move_there_and_back(job, first_steps, "for name in log done later; do echo 3 >> $name; done; touch new", ["crash"])
+    job.wait_for_success([0, 1])
+    assert read_current_files(job) == {"log": "1\n2\n3\n", "done": "1\n3\n", "later": "2\n3\n", "new": ""}

@@ -45,6 +45,8 @@ class AttemptJournal {
                       const std::map<int, std::set<std::string>>& changed_paths);
   // See RootKeeper.
   void set_carried_open_paths(const std::set<std::string>& paths);
+  // Call it after continue_files(), with the paths that the move has written or renamed on this host's own disks.
+  void handle_replaced_paths(const std::set<std::string>& paths);
   void stop_rollback() { rollback_.cancel(); }
   bool is_changing_files() const { return rollback_.is_changing_files(); }
 

@@ -130,27 +130,30 @@ void OutputRecovery::check_inputs(const std::map<std::string, std::string>& chan
   });
 }
 
-void OutputRecovery::write_files(std::vector<std::string>& messages) {
+void OutputRecovery::write_files(OutputRecoveryResult& result) {
   const storage::NodeStore& store = node_.get_store();
-  messages = storage::set_aside_moved_files(disk_, store.get_directories(), node_.get_options(),
-                                            store.get_attempt().series, node_.get_checkpoint());
-  std::set<std::string> moved_paths;
-  const storage::Outcome failure = storage::capture_failure([&] {
-    std::ranges::move(restorer_.restore_files(is_move_ ? &moved_paths : nullptr), std::back_inserter(messages));
-  });
-  storage::record_moved_files(disk_, node_.get_options(), store.get_attempt(), moved_paths);
+  storage::UndoneMoves undone_moves = storage::set_aside_moved_files(
+      disk_, store.get_directories(), node_.get_options(), store.get_attempt().series, node_.get_checkpoint());
+  result.messages = std::move(undone_moves.messages);
+  restorer_.set_displaced_paths(std::move(undone_moves.displaced_paths));
+  storage::MoveChanges changes;
+  const storage::Outcome failure = storage::capture_failure(
+      [&] { std::ranges::move(restorer_.restore_files(is_move_ ? &changes : nullptr), std::back_inserter(result.messages)); });
+  result.replaced_paths = changes.written_paths;
+  for (const auto& [path, kept_path] : changes.displaced_paths) result.replaced_paths.insert(path);
+  storage::record_moved_files(disk_, node_.get_options(), store.get_attempt(), changes);
   if (failure) failure->rethrow();
 }
 
 // Hosts may share a disk after all, so no rank starts before every node has its files.
 void OutputRecovery::restore_files() {
-  std::vector<std::string> messages;
-  if (!failure_) failure_ = storage::capture_failure([&] { write_files(messages); });
+  OutputRecoveryResult result;
+  if (!failure_) failure_ = storage::capture_failure([&] { write_files(result); });
   const std::string prefix =
       format_text("cannot restore the output files on node {}", node_.get_options().get_node_number());
   node_.get_journal_reducer().start_round(
-      storage::add_prefix(failure_, prefix), [this, messages](const storage::Outcome& failure) {
-        handler_({failure ? failure->text : "", messages,
+      storage::add_prefix(failure_, prefix), [this, result](const storage::Outcome& failure) {
+        handler_({failure ? failure->text : "", result.messages, result.replaced_paths,
                   is_image_ ? std::set<std::string>() : restorer_.list_open_paths()});
       });
 }

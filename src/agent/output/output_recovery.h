@@ -10,6 +10,7 @@ namespace libra {
 struct OutputRecoveryResult {
   std::string error;                  // the same on every node; if it is not empty, no rank may start
   std::vector<std::string> messages;  // of this node
+  std::set<std::string> replaced_paths;  // that a move has written or renamed on this host
   std::set<std::string> open_paths;   // see OutputRestorer; empty if the ranks continue from images
 };
 
@@ -38,7 +39,7 @@ class OutputRecovery {
   void add_image_section(int rank, const std::string& path);
   void check_inputs(const std::map<std::string, std::string>& changed_paths);
   void restore_files();
-  void write_files(std::vector<std::string>& messages);
+  void write_files(OutputRecoveryResult& result);
 
   storage::StorageNode& node_;
   storage::Disk& disk_;

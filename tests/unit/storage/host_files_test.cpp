@@ -83,6 +83,49 @@ TEST_F(HostFilesTest, RestoresATreeAfterItsDirectoryWasRenamed) {
   EXPECT_THAT(restorer_.restore_files(), IsEmpty());
 }
 
+TEST_F(HostFilesTest, SetsAsideWhatTheRankHasRemovedOnAnotherHost) {
+  fs::create_directory(get_path("old"));
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {get_path("old"), write_file("old/data", "saved"), write_file("again", "1")}});
+  tracker.create_section();
+  fs::remove_all(get_path("old"));
+  fs::remove(get_path("again"));
+  tracker.add_uses({.changed_paths = {get_path("input"), get_path("shared_name")}});
+  tracker.create_section();
+  tracker.add_uses({.changed_paths = {write_file("again", "2")}});
+  save_section(0, tracker, "other");
+  save_file(1, write_file("shared_name", "of rank 1"), "third");
+  fs::create_directory(get_path("old"));
+  write_file("old/data", "stale");
+  write_file("input", "consumed");
+  MoveChanges changes;
+  EXPECT_THAT(restorer_.restore_files(&changes), ElementsAre(HasSubstr("input on other"), HasSubstr("old on other")));
+  EXPECT_FALSE(fs::exists(get_path("old")) || fs::exists(get_path("input")));
+  EXPECT_EQ(read_file("old.replaced-1/data") + read_file("again") + read_file("shared_name"), "stale2of rank 1");
+  EXPECT_THAT(changes.displaced_paths, ElementsAre(testing::Pair(get_path("input"), get_path("input.replaced-1")),
+                                                   testing::Pair(get_path("old"), "")));
+  EXPECT_TRUE(restorer_.get_history(0, true).removed_paths.at(get_path("old")).was_saved);
+}
+
+TEST_F(HostFilesTest, LeavesAFileOfTheUserAtARemovedName) {
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {get_path("stop")}});
+  EXPECT_EQ(save_section(0, tracker).removed_paths.size(), 1);
+  write_file("stop", "user");
+  EXPECT_THAT(restorer_.restore_files(), IsEmpty());
+  EXPECT_EQ(read_file("stop"), "user");
+}
+
+TEST_F(HostFilesTest, BoundsTheNamesOfTemporaryFiles) {
+  OutputTracker tracker({true, true}, {});
+  tracker.add_uses({.changed_paths = {write_file("saved", "")}});
+  for (int index = 0; index < 2000; ++index) tracker.add_uses({.changed_paths = {get_path(std::to_string(index))}});
+  fs::remove(get_path("saved"));
+  const OutputRecord record = tracker.create_section().get_record();
+  EXPECT_EQ(record.removed_paths.size(), 1024 + 1);
+  EXPECT_TRUE(record.removed_paths.contains(get_path("saved")));
+}
+
 TEST_F(HostFilesTest, SyncsAPathUntilASaveIsConfirmed) {
   OutputTracker tracker({}, {});
   tracker.add_uses({.changed_paths = {write_file("data", "saved"), get_path("deleted")}});
