@@ -19,7 +19,8 @@ inline constexpr char kPrunedPrefix[] = "pruned-";      // lists paths of this i
 inline constexpr char kRemovedPrefix[] = "removed-";  // what a rollback has removed; the second number makes it unique
 inline constexpr char kCheckedPrefix[] = "checked-";  // see keep_truncated_files
 inline constexpr char kOwnerPrefix[] = "owner-";      // a node of this generation prunes the root
-// Lists paths that a move has rewritten, which voids their records of earlier generations. The second number is the node.
+// Lists paths that a move has rewritten, which voids their records of earlier generations. The second number is the
+// node.
 inline constexpr char kReplacedPrefix[] = "replaced-";
 inline constexpr char kRollbackMarkerName[] = "rollback";  // exists during a rollback, which touches it
 inline constexpr char kConfirmationMarkerName[] = "has-confirmed";

@@ -33,7 +33,8 @@ std::set<std::uint32_t> RootKeeper::list_stamped_generations() const {
   return generations;
 }
 
-// A host that the job has lost keeps the intervals of that attempt. A rollback skips them once an interval follows that its checkpoint includes.
+// A host that the job has lost keeps the intervals of that attempt. A rollback skips them once an interval follows that
+// its checkpoint includes.
 void RootKeeper::supersede_records(const std::set<std::string>& paths, Interval checkpoint_boundary) {
   for (const RootDirectory& root : list_roots()) {
     const std::set<Interval> intervals = root.list_entries(kIntervalPrefix);

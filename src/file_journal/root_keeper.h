@@ -20,7 +20,8 @@ class RootKeeper {
   void reopen_stamps();
   void renew_stamps();
   void end_stamps();
-  // Call it once a move has written or renamed `paths` on this host. `checkpoint_boundary` is that of the last checkpoint.
+  // Call it once a move has written or renamed `paths` on this host. `checkpoint_boundary` is that of the last
+  // checkpoint.
   void supersede_records(const std::set<std::string>& paths, Interval checkpoint_boundary);
   // Call it if the job turns out to have no checkpoints.
   void remove_checkpoint_markers();

@@ -103,7 +103,8 @@ class PlanReader {
   }
 
   bool is_replaced(const std::string& path) const {
-    for (std::size_t size = path.size(); size > 0 && size != std::string::npos && !replacement_generations_.empty(); size = path.rfind('/', size - 1)) {
+    for (std::size_t size = path.size(); size > 0 && size != std::string::npos && !replacement_generations_.empty();
+         size = path.rfind('/', size - 1)) {
       const auto entry = replacement_generations_.find(path.substr(0, size));
       if (entry != replacement_generations_.end() && entry->second > interval_.generation) return true;
     }

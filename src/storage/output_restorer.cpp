@@ -35,6 +35,13 @@ bool has_saved_file(const OutputRecord& record) {
   });
 }
 
+// The journal has then rolled the name back, so an entry there is the user's.
+bool is_removed_on_own_disk(const std::string& path, const RemovedPath& removed_path, const HostIdentity& writer,
+                            const HostIdentity& host) {
+  const FileIdentity& identity = removed_path.directory_identity;
+  return writer.is_same_host(host) && (identity == FileIdentity() || identity == read_directory_identity(path));
+}
+
 std::string read_working_directory() {
   std::error_code code;
   return std::filesystem::current_path(code);
@@ -185,16 +192,11 @@ bool OutputRestorer::is_displaced(const std::string& path) const {
   return false;
 }
 
-// On the disk of the save, the journal has rolled the name back, so an entry there is the user's. Ranks that were here
-// before may use it too.
+// The ranks that were on this host before may use the entry too.
 bool OutputRestorer::is_stale_entry(const std::string& path, const RemovedPath& removed_path,
                                     const HostIdentity& writer) const {
   if (!inspect_host_file(path) || classify_file_system(path) == FileSystemKind::kShared) return false;
   const HostIdentity host = HostIdentity::read_own();
-  const FileIdentity& directory_identity = removed_path.directory_identity;
-  if (writer.is_same_host(host) &&
-      (directory_identity == FileIdentity() || directory_identity == read_directory_identity(path)))
-    return false;
   return std::ranges::none_of(sections_, [&](const auto& entry) {
     const OutputRecord& record = entry.second.record;
     const auto child = record.host_files.lower_bound(path + '/');
@@ -206,8 +208,12 @@ bool OutputRestorer::is_stale_entry(const std::string& path, const RemovedPath& 
 
 // A directory precedes its entries, and takes them along.
 void OutputRestorer::set_aside_stale_entries(MoveChanges& changes, std::vector<std::string>& messages) const {
+  const HostIdentity host = HostIdentity::read_own();
   for (const auto& [rank, section] : sections_) {
     for (const auto& [path, removed_path] : section.record.removed_paths) {
+      if (is_removed_on_own_disk(path, removed_path, section.record.host, host)) continue;
+      // The rank may have renamed it here, to a name that the move replaces.
+      if (removed_path.was_saved && !inspect_host_file(path)) changes.displaced_paths.try_emplace(path);
       if (!is_stale_entry(path, removed_path, section.record.host)) continue;
       const std::string kept_path = find_unused_path(path + ".replaced");
       if (const Outcome failure = capture_failure([&] { PosixDisk().rename_file(path, kept_path); })) {

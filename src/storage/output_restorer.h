@@ -12,7 +12,8 @@ namespace libra::storage {
 
 struct MoveChanges {
   std::set<std::string> written_paths;
-  // The paths whose entries were renamed, each with the new path if a restart must rename it back, or an empty one.
+  // The paths whose entries were renamed or are gone, each with the new path if a restart must rename it back, or an
+  // empty one.
   std::map<std::string, std::string> displaced_paths;
 };
 

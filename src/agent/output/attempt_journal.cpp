@@ -134,10 +134,11 @@ void AttemptJournal::set_carried_open_paths(const std::set<std::string>& paths) 
 
 void AttemptJournal::handle_replaced_paths(const std::set<std::string>& paths) {
   if (paths.empty()) return;
-  job_journal_.thread.post_task(create_keeper_task([paths, boundary = position_->history.get_boundary()](RootKeeper& keeper) {
-    keeper.supersede_records(paths, boundary);
-    return std::vector<KeptFile>();
-  }));
+  job_journal_.thread.post_task(
+      create_keeper_task([paths, boundary = position_->history.get_boundary()](RootKeeper& keeper) {
+        keeper.supersede_records(paths, boundary);
+        return std::vector<KeptFile>();
+      }));
 }
 
 void AttemptJournal::start_keeper() {

@@ -137,8 +137,9 @@ void OutputRecovery::write_files(OutputRecoveryResult& result) {
   result.messages = std::move(undone_moves.messages);
   restorer_.set_displaced_paths(std::move(undone_moves.displaced_paths));
   storage::MoveChanges changes;
-  const storage::Outcome failure = storage::capture_failure(
-      [&] { std::ranges::move(restorer_.restore_files(is_move_ ? &changes : nullptr), std::back_inserter(result.messages)); });
+  const storage::Outcome failure = storage::capture_failure([&] {
+    std::ranges::move(restorer_.restore_files(is_move_ ? &changes : nullptr), std::back_inserter(result.messages));
+  });
   result.replaced_paths = changes.written_paths;
   for (const auto& [path, kept_path] : changes.displaced_paths) result.replaced_paths.insert(path);
   storage::record_moved_files(disk_, node_.get_options(), store.get_attempt(), changes);

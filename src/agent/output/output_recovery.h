@@ -8,10 +8,10 @@
 namespace libra {
 
 struct OutputRecoveryResult {
-  std::string error;                  // the same on every node; if it is not empty, no rank may start
-  std::vector<std::string> messages;  // of this node
+  std::string error;                     // the same on every node; if it is not empty, no rank may start
+  std::vector<std::string> messages;     // of this node
   std::set<std::string> replaced_paths;  // that a move has written or renamed on this host
-  std::set<std::string> open_paths;   // see OutputRestorer; empty if the ranks continue from images
+  std::set<std::string> open_paths;      // see OutputRestorer; empty if the ranks continue from images
 };
 
 class OutputRecovery {

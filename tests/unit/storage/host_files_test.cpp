@@ -102,8 +102,9 @@ TEST_F(HostFilesTest, SetsAsideWhatTheRankHasRemovedOnAnotherHost) {
   EXPECT_THAT(restorer_.restore_files(&changes), ElementsAre(HasSubstr("input on other"), HasSubstr("old on other")));
   EXPECT_FALSE(fs::exists(get_path("old")) || fs::exists(get_path("input")));
   EXPECT_EQ(read_file("old.replaced-1/data") + read_file("again") + read_file("shared_name"), "stale2of rank 1");
-  EXPECT_THAT(changes.displaced_paths, ElementsAre(testing::Pair(get_path("input"), get_path("input.replaced-1")),
-                                                   testing::Pair(get_path("old"), "")));
+  EXPECT_THAT(changes.displaced_paths,
+              ElementsAre(testing::Pair(get_path("input"), get_path("input.replaced-1")),
+                          testing::Pair(get_path("old"), ""), testing::Pair(get_path("old/data"), "")));
   EXPECT_TRUE(restorer_.get_history(0, true).removed_paths.at(get_path("old")).was_saved);
 }
 
