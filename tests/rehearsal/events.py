@@ -86,6 +86,7 @@ class Events:
 
     def drain_hosts(self, count: int) -> None:
         hosts, deadline = self.choose_hosts(count), time.monotonic() + DRAIN_NOTICE_S
+        omission_count = self.hosts.count_messages("until the next image")
         for host in hosts:
             self.hosts.signal_agent(host, signal.SIGTERM)
         self.log_event(f"hosts {hosts} get {DRAIN_NOTICE_S} s of notice")
@@ -102,7 +103,9 @@ class Events:
             self.hosts.remove_host(host)
         assert not occupied_hosts, f"the hosts {occupied_hosts} still had ranks at the end of their notice"
         # An agent that has sent no checkpoint files waits for the next image.
-        assert set(statuses) <= {STOPPED_STATUS, None}, f"the drained hosts {hosts} have the exit statuses {statuses}"
+        has_omitted_files = self.hosts.count_messages("until the next image") > omission_count
+        expected_statuses = {STOPPED_STATUS, None} if has_omitted_files else {STOPPED_STATUS}
+        assert set(statuses) <= expected_statuses, f"the drained hosts {hosts} have the exit statuses {statuses}"
         self.hosts.wait_for_steps(2)
         self.log_event("the job steps again")
 
