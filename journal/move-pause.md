@@ -77,6 +77,6 @@ The simulation accepted a failed job whose files were only on the new host of a 
 - Twice the only node was lost after its files had been copied, and membership did not know that the spare had them. The destinations of a move now spread with the stop state.
 - Twice the move's only node died within milliseconds of the vote. That is the loss of all nodes, which the model now names. Both resume.
 
-Of the next 10,000 one failed, and is open: with `--checkpoint-redundancy 0`, a node's host lost its disk while the former host with the only other copy was paused for 23 s, and the job ended with a resume command instead of waiting.
+Of the next 10,000 one failed (`interrupted-moves.md` has the fix): with `--checkpoint-redundancy 0`, a node's host lost its disk while the former host with the only other copy was paused for 23 s, and the job ended with a resume command instead of waiting.
 
 On real processes, `test_move_phase_faults.py` kills or cuts off node 0, the old host, the new host and a bystander, or kills a held rank, in each of seven phases.

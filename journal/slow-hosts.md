@@ -81,6 +81,19 @@ Three faults showed only here:
 - The agent of such a host answered up to 2 s late, after the round had ended. A round now waits for all answers, for 9 s at most.
 - When all nodes had a quota of half a core, those with less work got 60% of the time that they asked for and the busiest one 52%. That moved it once. A slow host now has at most 80% instead of 85%.
 
+## Which test shows which goal
+
+`SlowHosts.*` runs the real meters and policy on simulated hosts, in CI. The scenarios are those of the table above, on real processes.
+
+| Goal | `SlowHosts.` | Real processes |
+|---|---|---|
+| a host at half speed is named within 60 s | `AHostAtHalfSpeedIsLeftWithin120Seconds`, for 2 to 1,024 nodes; `WithoutASpareAHostAtHalfSpeedIsNamedWithin60Seconds` | `slow-host`, `slow-first-host`; the table has one miss with steps of 5 ms |
+| it is left within 120 s | the first of those, which requires the request within 60 s | the same; `test_a_node_leaves_its_slow_host` in CI, at a twelfth of the speed |
+| no step is computed twice | | both of those count the steps |
+| nothing moves for a fixed or drifting imbalance | `NothingMovesForTheProgramsOwnImbalance` | `fixed-imbalance`, `drifting-imbalance` |
+| or when all hosts slow down | `NothingMovesWhenAllNodesSlowDownTogether`, with fast and with slow spares | `all-nodes-slow` |
+| or when no spare is faster | `NothingMovesWhenNoSpareIsFaster` | `slow-host-and-spare` |
+
 ## What stands in the way
 
 On 32 machines and 4 spares the forecast's step was 0.94 s from step 40 on, against a limit of 0.58 s. The slowest host took 0.91 s, and it was one of 15. With evenly loaded cores it would have taken 0.83 s.
