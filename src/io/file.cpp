@@ -6,6 +6,7 @@
 #include "base/capture_error.h"
 #include "construction/duplication.h"
 #include "construction/step_agreement.h"
+#include "image/shared_resize_scope.h"
 #include "io/io_buffer.h"
 #include "p2p/engine.h"
 
@@ -155,10 +156,13 @@ void File::change_size(std::string_view step, std::int64_t size, void (SystemFil
   const auto check_size = [size] {
     if (size < 0) throw_error(ErrorClass::kArgument, "size = {} is negative", size);
   };
+  const SharedResizeScope resize_scope;
   agree_on_step(*communicator_, step, capture_error(check_size), "size", size);
   agree_on_step(*communicator_, step, capture_unlocked([&] {
     if (communicator_->get_rank() == 0) (*system_file_.*change)(size);
   }));
+  // An image would record the old size from the NFS client's cache.
+  if (system_file_->get_kind() == FileSystemKind::kNfs) run_unlocked_([this] { system_file_->get_size(); });
 }
 
 void File::sync() {

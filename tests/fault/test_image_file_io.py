@@ -6,6 +6,7 @@ from array import array
 import pytest
 
 from support.image_job import needs_images
+from support.late_truncation import resume_and_check_size, stop_during_truncation
 from support.moves import drain_hosts
 from support.paths import get_program_path
 
@@ -51,3 +52,8 @@ def test_files_are_exact_after_moves_and_a_later_rollback(image_job):
     image_job.kill_rank(1)
     image_job.wait_for_restore(1)
     assert finish_and_check_files(image_job).stderr.count("(libra drain)") == 2
+
+
+def test_image_is_restorable_if_set_size_truncates_during_the_freeze(image_job):
+    stop_during_truncation(image_job, "mpi")
+    resume_and_check_size(image_job, "mpi")

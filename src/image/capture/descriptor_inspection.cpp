@@ -11,6 +11,7 @@
 #include "image/capture/shared_descriptors.h"
 #include "image/capture/system_services.h"
 #include "image/renewal.h"
+#include "image/shared_resize_scope.h"
 
 namespace libra::image {
 namespace {
@@ -173,6 +174,7 @@ class DescriptorInspector {
     if (has_path) {
       const bool is_input = (record_.flags & O_ACCMODE) == O_RDONLY;
       record_.value = is_input ? std::min(status_.st_size, record_.position) : status_.st_size;
+      if (SharedResizeScope::is_active()) record_.value = 0;
       // A shell reads on in its script, from the saved position.
       if (is_input && tables_.is_wrapper && status_.st_size <= kMaxScriptSize) {
         record_.digest = compute_file_digest(record_.descriptor, status_).value_or(0);
