@@ -45,6 +45,13 @@ void HolderSelector::select_holders(std::uint64_t byte_count, SelectionHandler h
   for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest{lane_count_});
 }
 
+void HolderSelector::select_lanes(std::uint64_t byte_count, const std::function<void(int)>& handler) {
+  lane_count_ = lanes_.prepare_lanes(lanes_.select_lane_count(byte_count));
+  if (holders_.empty() || lane_count_ == 1) return handler(lane_count_);
+  handler_ = [handler](const HolderSelection& selection) { handler(selection.lane_count); };
+  for (const int holder : holders_) send_to_peer(environment_.network, holder, LoadRequest{lane_count_, true});
+}
+
 void HolderSelector::handle_request(int source, const LoadRequest& request) {
   send_to_peer(environment_.network, source,
                LoadReply{environment_.get_busy_percent(), lanes_.prepare_lanes(request.lane_count)});

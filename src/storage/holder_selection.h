@@ -27,6 +27,8 @@ class HolderSelector {
 
   // For shards of `byte_count` bytes in all. `handler` may run from this call.
   void select_holders(std::uint64_t byte_count, SelectionHandler handler);
+  // The same for a repair, which skips no holder.
+  void select_lanes(std::uint64_t byte_count, const std::function<void(int lane_count)>& handler);
   // From now on no holder is skipped. Skipping makes the use of disk space uneven.
   void disable_skipping() { may_skip_ = false; }
 

@@ -36,8 +36,9 @@ struct PieceAcknowledgement {
 // Precedes a large save; see holder_selection.h. The holder prepares as many of the lanes as it can.
 struct LoadRequest {
   std::int32_t lane_count = 1;
+  bool is_repair = false;
 
-  LIBRA_FIELDS(lane_count)
+  LIBRA_FIELDS(lane_count, is_repair)
 };
 
 struct LoadReply {

@@ -16,9 +16,14 @@ void RepairProtocol::start(const std::set<int>& unprotected_nodes, OutcomeHandle
   record_.revision = context_.store.get_attempt().generation;
   record_.remove_fragment_sets(
       [&](int first_rank) { return unprotected_nodes.contains(options_.placement.get_node_index(first_rank)); });
-  const bool is_unprotected = unprotected_nodes.contains(options_.node_index);
-  encode_layers(
-      is_unprotected ? record_.list_layers(options_.get_first_rank(), options_.get_end_rank()) : std::set<int>(), {});
+  if (!unprotected_nodes.contains(options_.node_index)) return encode_layers({}, {});
+  std::uint64_t byte_count = 0;
+  for (const FileId& shard : record_.list_shard_files(options_.get_first_rank(), options_.get_end_rank()))
+    byte_count += record_.get_digest(shard).byte_count;
+  context_.selector.select_lanes(byte_count, [this](int lane_count) {
+    lane_count_ = lane_count;
+    encode_layers(record_.list_layers(options_.get_first_rank(), options_.get_end_rank()), {});
+  });
 }
 
 void RepairProtocol::encode_layers(std::set<int> layers, RepairReport report) {
@@ -28,18 +33,21 @@ void RepairProtocol::encode_layers(std::set<int> layers, RepairReport report) {
   }
   const int layer = layers.extract(layers.begin()).value();
   ShardBatch batch{.version = record_.version, .block_size = record_.block_size, .layer = layer};
+  std::vector<std::uint64_t> sizes;
   for (int rank = options_.get_first_rank(); rank < options_.get_end_rank(); ++rank) {
-    batch.shards.emplace_back([this, rank, layer] {
-      if (layer != kTopLayer && !record_.layering.bases.at(layer).files.contains(rank))
-        return BlockReader(create_memory_part({}).file, 0, record_.block_size);
-      return open_stored_file(context_.environment.disk, context_.store.get_version_path(record_.version), record_,
-                              {.rank = rank, .layer = layer});
+    const FileId shard{.rank = rank, .layer = layer};
+    const bool has_file = layer == kTopLayer || record_.layering.bases.at(layer).files.contains(rank);
+    sizes.push_back(has_file ? record_.get_digest(shard).byte_count : 0);
+    batch.shards.emplace_back([this, shard, has_file, path = context_.store.get_version_path(record_.version)] {
+      if (!has_file) return BlockReader(create_memory_part({}).file, 0, record_.block_size);
+      return open_stored_file(context_.environment.disk, path, record_, shard);
     });
   }
-  context_.sender.start_batch(std::move(batch), [this, layer, layers, report](BatchReport files) mutable {
-    merge(report, {std::move(files.failure), {{layer, std::move(files.fragment_sets)}}});
-    encode_layers(std::move(layers), std::move(report));
-  });
+  context_.lanes.start_batch(std::move(batch), sizes, lane_count_,
+                             [this, layer, layers, report](BatchReport files) mutable {
+                               merge(report, {std::move(files.failure), {{layer, std::move(files.fragment_sets)}}});
+                               encode_layers(std::move(layers), std::move(report));
+                             });
 }
 
 void RepairProtocol::commit_fragments(RepairReport report) {

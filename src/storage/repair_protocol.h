@@ -40,6 +40,7 @@ class RepairProtocol {
   ProtocolContext& context_;
   const NodeOptions& options_;
   CommitRecord record_;
+  int lane_count_ = 1;
   OutcomeHandler handler_;
 };
 

@@ -60,7 +60,8 @@ void StorageNode::handle_peer_message(int source, ByteView message) {
     const auto [reply, payload] = context_.server.read_range(source, *request);
     send_to_peer(network, source, reply, payload);
   } else if (const auto* load_request = std::get_if<LoadRequest>(&header)) {
-    is_behind_sender_ = !is_saving_;  // Its ranks are still computing or copying, and all nodes wait for them.
+    // Its ranks are still computing or copying, and all nodes wait for them.
+    if (!load_request->is_repair) is_behind_sender_ = !is_saving_;
     set_pace(pace_);
     context_.selector.handle_request(source, *load_request);
   } else if (const auto* load = std::get_if<LoadReply>(&header)) {

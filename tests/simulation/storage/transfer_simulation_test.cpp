@@ -208,8 +208,10 @@ TEST(TransferSimulation, CheckpointWithLanesIsRepairedOnlyAfterALoss) {
   for (const bool has_loss : {false, true, false}) {
     if (has_loss) scenario.empty_disk(1);
     AttemptDriver& restart = scenario.start_attempt(0);
+    restart.get_attempt().set_min_thread_count(2);
     restart.run_all_events();
     EXPECT_EQ(restart.has_repaired(), has_loss);
+    EXPECT_GT(restart.get_attempt().get_node(0).get_checkpoint()->fragment_sets.size(), 4);
     scenario.check_shards(11);
   }
 }
