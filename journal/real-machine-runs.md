@@ -221,3 +221,8 @@ A drain paused the job for 39.6 s, of which the transfer of 3.6 GB took 31 s; pl
 ## 13. Thirty-six machines of eight cores, slowed by the trace
 
 **Question.** The machines of run 9 were fairly even, and moves gained nothing there. What do Libra and MPICH take when the recorded trace slows them, and what do the spares add? It needs 288 cores on separate hosts.
+
+## 14. 487 machines of one core, and 13 of eight
+
+**Questions.** On the final code, do the three runs of the proof end with an undisturbed run's results: 32,768 ranks through the target's events, with a drain that ends in time; Juno's size through a loss with and without a spare,
+beside MPICH; and 128 large ranks per node? Run 12 found a failure that 32 machines had not shown, and the restart without a spare has never succeeded at Juno's size.
