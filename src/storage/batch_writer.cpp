@@ -106,6 +106,10 @@ void BatchWriter::sync_files(const std::vector<Batch*>& batches) const {
 // A fragment can arrive before this node's ranks save, and the space of the discarded files must be free for it.
 void BatchWriter::open_file(Batch& batch, const FileId& file) {
   if (batch.file_names.empty() && !lane_) store_.prepare_for_files();
+  if (batch.files.size() >= environment_.options.max_unsynced_file_count) {
+    sync_files({&batch});
+    batch.files.clear();
+  }
   batch.current_file = file;
   const std::string& name = batch.file_names.emplace_back(format_file_name(file, get_generation()));
   batch.files.push_back(lane_ ? environment_.disk.create_file(join_path(lane_->attempt_path, name + kTemporarySuffix))

@@ -108,6 +108,8 @@ struct NodeOptions {
   std::uint64_t max_unpaced_size = kMaxUnpacedByteCount;
   // A lane takes up to 25 MB of buffers, so it gets at least this many bytes of a save.
   std::uint64_t min_lane_size = 96 * kMiB;
+  // A batch keeps this many files open, to sync them together.
+  std::size_t max_unsynced_file_count = SIZE_MAX;
 
   // These are set after a move, whose ranks continue in this attempt without a restore from the checkpoint.
   bool trusts_stored_files = false;            // the recovery reads none of them, since the ranks wait for it

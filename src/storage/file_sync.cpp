@@ -1,6 +1,7 @@
 #include "storage/file_sync.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <filesystem>
@@ -21,6 +22,15 @@ bool has_file_data(const std::string& path) {
 
 FileDescriptor open_for_sync(const std::string& path) {
   return FileDescriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+}
+
+// Returns an empty descriptor if half of the process's are in use, since a save needs the others for its own files.
+FileDescriptor open_if_affordable(const std::string& path) {
+  FileDescriptor file = open_for_sync(path);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  if (file && static_cast<rlim_t>(file.get()) >= limit.rlim_cur / 2) file.reset();
+  return file;
 }
 
 // Reaches a file that has been renamed, or that its permissions hide.
@@ -44,7 +54,7 @@ void sync_files(const std::set<std::string>& paths) {
   for (const std::string& path : paths) {
     targets.try_emplace(std::filesystem::path(path).parent_path());
     if (has_file_data(path))
-      targets[path] = targets.size() < kMaxOpenFileCount ? open_for_sync(path) : FileDescriptor();
+      targets[path] = targets.size() < kMaxOpenFileCount ? open_if_affordable(path) : FileDescriptor();
   }
   for (const auto& [path, file] : targets)
     ::sync_file_range(file ? file.get() : open_for_sync(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);

@@ -10,8 +10,9 @@ from dataclasses import replace
 import pytest
 
 from support.freezer import check_frozen_rank_without_cgroup_files
+from support.image_job import needs_images
 from support.namespaces import ADMINISTRATION_PATH, find_namespace_error
-from support.paths import get_tool_path, is_sanitized_build
+from support.paths import get_program_path, get_tool_path, is_sanitized_build
 from support.supervised import SUPERVISED
 from support.waiting import wait_until
 
@@ -40,13 +41,28 @@ def test_the_links_that_nodes_open_at_the_start_are_charged(checkpoint_client, r
 
 
 @pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
-def test_saves_succeed_under_the_descriptor_limit_that_a_refusal_names(checkpoint_client, runner, tmp_path):
+@pytest.mark.parametrize("layout", [{}, {"rank_count": 48, "node_count": 2, "byte_count": 1000}], ids=["few", "many"])
+def test_saves_succeed_under_the_descriptor_limit_that_a_refusal_names(checkpoint_client, runner, tmp_path, layout):
+    checkpoint_client = replace(checkpoint_client, **layout)
     script = " ".join(f"save={step}" for step in range(1, 21))
     command = checkpoint_client.create_command(script, "--archive-dir", tmp_path / "archive")
     refusal = runner.run_command(*limit_descriptors(36), *command, cwd=tmp_path).stderr
     limit = int(re.search(r"at least (\d+)", refusal)[1])
     result = runner.run_command(*limit_descriptors(limit), *command, cwd=tmp_path)
     assert checkpoint_client.get_results(result) == [f"save {step} ok" for step in range(1, 21)]
+
+
+@needs_images
+@pytest.mark.skipif(is_sanitized_build(), reason="UBSan and LeakSanitizer open descriptors")
+def test_images_succeed_under_the_descriptor_limit_that_a_refusal_names(runner, tmp_path):
+    command = [get_tool_path("mpiexec"), "-n", 32, "--virtual-nodes", 2, "--checkpoint-dir", tmp_path / "checkpoints"]
+    command += ["--checkpoint-interval", 0.1, get_program_path("unported_model"), tmp_path, "files"]
+    refusal = runner.run_command(*limit_descriptors(36), *command).stderr
+    job = runner.start_command(*limit_descriptors(int(re.search(r"at least (\d+)", refusal)[1])), *command)
+    wait_until(lambda: job.read_stderr() or any(tmp_path.glob("checkpoints/*/*/checkpoint-1-[3-9]")), "three images")
+    (tmp_path / "finish").touch()
+    result = job.wait()
+    assert (result.exit_status, result.stderr) == (0, "")
 
 
 def test_ranks_with_merged_output_are_charged_one_pipe(runner):

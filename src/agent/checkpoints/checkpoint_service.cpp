@@ -9,6 +9,7 @@
 #include "agent/checkpoints/checkpoint_attempt.h"
 #include "agent/checkpoints/early_recovery_service.h"
 #include "agent/health/stall_meter.h"
+#include "agent/resources/descriptor_budget.h"
 #include "agent/resources/host_sharing.h"
 #include "agent/resources/memory_reserve.h"
 #include "storage/directory_lock.h"
@@ -91,6 +92,8 @@ class CheckpointService::Implementation {
          [this] { return lock_ && lock_->is_conclusive(); }}};
     options.memory_share = static_cast<double>(roster.placement.get_local_rank_count(options.node.node_index)) /
                            compute_host_sharing(roster, roster.placement, options.node.node_index).rank_count;
+    options.node.max_unsynced_file_count =
+        count_affordable_shard_files(job_, roster.placement.get_local_rank_count(options.node.node_index));
     options.get_busy_percent = [this] { return busy_percent_.load(); };
     options.captures = capture_thread_.start_attempt(options.memory_share, roster.move.has_value());
     options.has_several_hosts = !job_.is_on_one_host && job_.get_slot_count() > 1;

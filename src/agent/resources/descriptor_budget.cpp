@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "agent/routing/host_fabric.h"
+#include "storage/layout.h"
 
 namespace libra {
 namespace {
@@ -14,8 +15,9 @@ constexpr std::int64_t kBaseCount = 32;
 constexpr int kTypicalLinkCount = 32;
 // Of the links that the deadlock detector and the disk check open at the start.
 constexpr int kInitialLinkCount = 10;
-// The fragments that a save receives, and the files of its records and of a copy to the archive.
-constexpr int kStorageFileCount = 16;
+// The fragments that a save receives, its shard files, and the files of its records and of a copy to the archive.
+constexpr int kStorageFileCount = 24;
+constexpr std::int64_t kMinShardFileCount = 4;
 
 std::int64_t count_shared_descriptors(const JobDescription& job) {
   const int peer_count = job.get_slot_count() - 1;
@@ -23,11 +25,18 @@ std::int64_t count_shared_descriptors(const JobDescription& job) {
          std::min(peer_count, kTypicalLinkCount) + std::min(2 * peer_count, kInitialLinkCount);
 }
 
+// With a fabric, every rank opens one. Otherwise a rank can do without it, but it must not displace a file of a save.
+bool is_broker_socket_charged(const JobDescription& job) {
+  const bool may_have_links = job.network_mode != NetworkMode::kAgent && job.placement.get_node_count() > 1;
+  return may_have_links && (!job.checkpoint_directory.empty() || may_use_fabric(job));
+}
+
 // The output pipes and the control socket; the GroupKiller; the staging file, the state that the rank submits, and the
-// image socket; the socket to the link broker, which with a fabric every rank opens.
+// image socket; the socket to the link broker; the layers of a shard during its copy to the archive.
 std::int64_t count_descriptors_per_rank(const JobDescription& job, bool has_merged_output) {
   return (has_merged_output ? 2 : 3) + (job.max_restarts > 0 ? 1 : 0) + (job.checkpoint_directory.empty() ? 0 : 3) +
-         (may_use_fabric(job) ? 1 : 0);
+         (is_broker_socket_charged(job) ? 1 : 0) +
+         (job.archive_directory.empty() ? 0 : 1 + storage::kMaxBaseLayerCount);
 }
 
 }  // namespace
@@ -54,6 +63,12 @@ void check_descriptor_limit(const JobDescription& job, bool has_merged_output) {
 int count_affordable_ranks(const JobDescription& job, bool has_merged_output) {
   return static_cast<int>((read_descriptor_limit() - count_shared_descriptors(job)) /
                           count_descriptors_per_rank(job, has_merged_output));
+}
+
+std::size_t count_affordable_shard_files(const JobDescription& job, int local_rank_count) {
+  const std::int64_t free_count = read_descriptor_limit() - count_shared_descriptors(job) -
+                                  local_rank_count * count_descriptors_per_rank(job, /*has_merged_output=*/false);
+  return std::max(free_count, kMinShardFileCount);
 }
 
 }  // namespace libra
