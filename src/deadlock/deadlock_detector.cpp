@@ -204,8 +204,11 @@ void DeadlockDetector::warn_of_suspected_cycles(Reports reports) {
   const BlockedWaits waits = find_blocked_waits(reports, rank_count_, {}, WaitCriterion::kSuspected);
   const std::vector<WaitCycle> cycles = group_by_cycle(waits);
   if (std::ranges::any_of(
-          cycles, [&](const WaitCycle& entry) { return AbsentRanks::find(entry.ranks, waits).has_timed_out(); }))
+          cycles, [&](const WaitCycle& entry) { return AbsentRanks::find(entry.ranks, waits).has_timed_out(); })) {
+    std::ranges::copy_if(reports, std::back_inserter(active_reports),
+                         [&](const WaitReport& report) { return !waits.contains(report.rank); });
     return announce_deadlock(cycles, waits, active_reports);
+  }
   for (const WaitCycle& entry : cycles) {
     if (is_idle_server_cycle(entry.cycle, waits) || !suspected_cycles_.insert(entry.cycle).second) continue;
     host_.print_diagnostic("warning: suspected " + format_deadlock_error(entry, waits) +

@@ -18,6 +18,7 @@ class ScriptedNode final : public DeadlockHost {
     bool has_staged_any = false;
     bool is_receiving_data = false;
     bool ignores_confirmation = false;
+    bool is_in_checkpoint_call = false;
     Duration answer_delay{};
     Duration confirmation_delay{};
     std::map<int, std::uint32_t> sent_counts;
@@ -55,6 +56,8 @@ class ScriptedNode final : public DeadlockHost {
     for (const auto& [peer, count] : state.received_counts) report.packet_counts.add_peer(query, peer, 0, count, false);
     report.stall_ms = report.inactive_ms = state.is_receiving_data ? 0 : (now_ - TimePoint()) / 1ms;
     report.has_staged_any = state.has_staged_any;
+    report.is_in_checkpoint_call = state.is_in_checkpoint_call;
+    report.checkpoint_sequence = state.is_in_checkpoint_call ? 1 : 0;
     return report;
   }
 
@@ -80,6 +83,15 @@ TEST(ScriptedReports, ACandidateThatIsNeverConfirmedHidesNoCycle) {
   node.ranks[2] = {.clauses = {{{.peer = 0}}}, .ignores_confirmation = true};
   node.run_for(5s);
   EXPECT_EQ(node.deadlocked_ranks, std::set({0, 1}));
+}
+
+TEST(ScriptedReports, AnAbsentRankIsNamedAlthoughItsLastProbeIsNotBlocked) {
+  ScriptedNode node(3);
+  node.add_pair_cycle(0);
+  node.ranks[0].is_in_checkpoint_call = true;
+  node.ranks[1].is_conclusive = node.ranks[2].is_conclusive = false;
+  node.run_for(30s);
+  EXPECT_NE(node.diagnostics.find("ranks 1-2 did not make the checkpoint call"), std::string::npos) << node.diagnostics;
 }
 
 TEST(ScriptedReports, RanksThatAnswerSlowlyGetAVerdict) {
