@@ -133,11 +133,10 @@ def test_rank_whose_program_has_ended_is_not_reported_as_paused(runner, command)
 @contextlib.contextmanager
 def block_opening(path):
     """Like a file server that does not answer. The kernel ends a lease after 45 s."""
-    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
     with path.open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # Unlike SIGIO, it is ignored by default.
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         yield
-    signal.signal(signal.SIGIO, previous_handler)
 
 
 def create_slow_program(directory, slow_file):
