@@ -16,6 +16,7 @@
 #include <map>
 #include <vector>
 
+#include "fabric/accepted_sockets.h"
 #include "fabric/provider_library.h"
 #include "network/socket_address.h"
 
@@ -49,13 +50,18 @@ struct Operation {
   std::uint64_t send_id;
 };
 
-bool has_source_host(const fi_info& info, const Address& host_address) {
+std::optional<Address> parse_ip_address(const fi_info& info, const void* bytes, std::size_t byte_count) {
   const bool is_socket_address =
       info.addr_format == FI_SOCKADDR || info.addr_format == FI_SOCKADDR_IN || info.addr_format == FI_SOCKADDR_IN6;
-  SocketAddress source;
-  if (!is_socket_address || info.src_addr == nullptr || info.src_addrlen > sizeof source.storage) return false;
-  std::memcpy(&source.storage, info.src_addr, info.src_addrlen);
-  return convert_to_address(source).host == host_address.host;
+  SocketAddress address;
+  if (!is_socket_address || bytes == nullptr || byte_count > sizeof address.storage) return std::nullopt;
+  std::memcpy(&address.storage, bytes, byte_count);
+  return convert_to_address(address);
+}
+
+bool has_source_host(const fi_info& info, const Address& host_address) {
+  const std::optional<Address> source = parse_ip_address(info, info.src_addr, info.src_addrlen);
+  return source && source->host == host_address.host;
 }
 
 class ProviderEndpoint final : public Endpoint {
@@ -193,6 +199,8 @@ class ProviderEndpoint final : public Endpoint {
     address_.resize(size);
     check_status(fi_getname(&endpoint_->fid, address_.data(), &size), "fi_getname");
     address_.resize(size);
+    const std::optional<Address> address = parse_ip_address(info_, address_.data(), size);
+    if (address && get_provider().starts_with("tcp")) socket_closer_.set_listener_address(*address);
   }
 
   // Copy-on-write after a fork would separate the pages from the device.
@@ -244,6 +252,7 @@ class ProviderEndpoint final : public Endpoint {
   }
 
   ProviderLibrary library_;
+  AcceptedSocketCloser socket_closer_;
   InfoHandle infos_;
   fi_info& info_;
   std::array<Operation, kBufferCount> operations_{};  // by buffer; the receive buffers come first

@@ -26,14 +26,14 @@ struct PacketCounter final : Endpoint::Handler {
   int packet_count = 0;
 };
 
-void send_packet_to_self(Endpoint& endpoint) {
+void send_packet_to_self(Endpoint& endpoint, const std::function<bool()>& should_cancel) {
   const std::optional<Endpoint::PeerHandle> self = endpoint.add_peer(endpoint.get_address());
   if (!self) throw_error(ErrorClass::kOther, "fi_av_insert rejects the own address");
   PacketCounter counter;
   bool has_sent = false;
-  for (const TimePoint deadline = Clock::now() + kPacketTimeout; counter.packet_count == 0;) {
+  for (const TimePoint deadline = Clock::now() + kPacketTimeout; counter.packet_count == 0 && !should_cancel();) {
     if (Clock::now() > deadline)
-      throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive (see ulimit -l)");
+      throw_error(ErrorClass::kOther, "a packet to the own endpoint does not arrive (see ulimit -l and ulimit -n)");
     if (!has_sent) {
       const Endpoint::SendStatus status = endpoint.send_packet(*self, endpoint.get_send_buffer().size(), 0);
       if (status == Endpoint::SendStatus::kFailed) counter.handle_send_completion(0, false);
@@ -74,9 +74,10 @@ void check_resources(const std::set<std::string>& initial_resources) {
 
 }  // namespace
 
-std::unique_ptr<Endpoint> open_checked_endpoint(const EndpointSettings& settings) {
+std::unique_ptr<Endpoint> open_checked_endpoint(const EndpointSettings& settings,
+                                                const std::function<bool()>& should_cancel) {
   std::unique_ptr<Endpoint> endpoint = open_endpoint(settings);
-  send_packet_to_self(*endpoint);
+  send_packet_to_self(*endpoint, should_cancel);
   return endpoint;
 }
 

@@ -80,7 +80,9 @@ void RankFabric::open_endpoint(Lock& lock) {
   try {
     if (is_first_time && takes_images_ && fabric::is_provider_library_loaded())
       throw_error(ErrorClass::kOther, "the program has loaded libfabric or librdmacm, which prevents images with it");
-    std::unique_ptr<fabric::Endpoint> endpoint = fabric::open_checked_endpoint(settings);
+    // The check can outlast the timeout of a freeze, which closes the endpoint next.
+    std::unique_ptr<fabric::Endpoint> endpoint =
+        fabric::open_checked_endpoint(settings, [this] { return suspension_count_ > 0; });
     last_heap_block_ = std::make_unique_for_overwrite<std::byte[]>(kLastHeapBlockSize);
     lock.lock();
     has_opened_ = true;

@@ -47,7 +47,7 @@ class RankFabric {
   std::atomic<bool> has_settings_ = false;
   bool should_open_ = true;
   bool is_changing_ = false;  // while a thread opens or closes the endpoint, without the lock
-  int suspension_count_ = 0;
+  std::atomic<int> suspension_count_ = 0;
   Duration open_duration_{};
   TimePoint next_open_time_;
   std::unique_ptr<std::byte[]> last_heap_block_;  // follows the provider's pools; see destroy_endpoint

@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from support.fabric import needs_libfabric
 from support.join_mode import create_join_options
 from support.paths import BUILD_DIRECTORY, get_program_path, get_tool_path, is_sanitized_build
 
@@ -46,13 +47,16 @@ def test_network_option_selects_the_path(runner, network, layout, core_count, ex
     assert (read_figures(result)["socket_count"] > 0) == expects_links
 
 
-@pytest.mark.parametrize(("network", "expects_links"), [("auto", False), ("direct", True)])
-def test_short_messages_stay_with_the_agents_on_a_slow_network(runner, network, expects_links):
+@pytest.mark.parametrize(
+    ("network", "fabric", "expects_links"),
+    [("auto", "none", False), ("direct", "none", True), pytest.param("auto", "tcp", True, marks=needs_libfabric)],
+)
+def test_short_messages_stay_with_the_agents_on_a_slow_network(runner, network, fabric, expects_links):
     delay = (BUILD_DIRECTORY / "benchmarks" / "bin" / "delayed_loopback", 500)
     probe = runner.run_command(*delay, "true")
     if probe.exit_status != 0:
         pytest.skip(probe.stderr)
-    job = (get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", 2, "--network", network)
+    job = (get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", 2, "--network", network, "--fabric", fabric)
     result = runner.run_command(*delay, *job, get_program_path("direct_links"), "all_pairs")
     assert (read_figures(result)["socket_count"] > 0) == expects_links
 
@@ -141,6 +145,8 @@ def test_last_packets_survive_the_exit_of_their_sender(runner, seed):
 def test_link_count_is_bounded(runner):
     figures = read_figures(run_scenario(runner, "all_pairs", layout=(48, 6)))
     assert 0 < figures["socket_count"] <= MAX_LINK_COUNT
+    # Both ends of a link may connect at once. The others are the listener and a connection to the own endpoint.
+    assert figures["provider_socket_count"] <= 2 * MAX_LINK_COUNT + 3
 
 
 def test_deadlock_is_reported(runner):

@@ -1,16 +1,17 @@
 """Direct links over libfabric: its tcp provider here, and verbs;ofi_rxm in an emulated guest."""
 
-import ctypes.util
 import json
 import os
 import re
 import shutil
 import signal
+import socket
 from pathlib import Path
 
 import pytest
 
 from support.coastal_model import MODEL_PATH, compute_reference_checksum, parse_checksum
+from support.fabric import needs_libfabric
 from support.image_job import needs_images, read_job_id
 from support.join_mode import create_join_options
 from support.moves import check_no_step_repeats, check_rank_files, drain_hosts
@@ -18,10 +19,7 @@ from support.namespaces import NamespaceNetwork, find_namespace_error, get_host_
 from support.paths import BUILD_DIRECTORY, SOURCE_DIRECTORY, get_program_path, get_tool_path
 from support.waiting import wait_until
 
-pytestmark = pytest.mark.skipif(
-    not Path("/usr/include/rdma/fabric.h").exists() or not ctypes.util.find_library("fabric"),
-    reason="libfabric-dev is not installed",
-)
+pytestmark = needs_libfabric
 
 HAS_RDMA_DEVICE = any(Path("/dev/infiniband").glob("uverbs*"))
 PROVIDER = os.environ.get("LIBRA_TEST_PROVIDER", "tcp")
@@ -75,9 +73,11 @@ def run_model(runner, *options, **run_options):
     return runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, *options, MODEL_PATH, "--steps", 20, **run_options)
 
 
-def build_library(runner, path, constructor):
+def build_library(runner, path, constructor, definitions=""):
     source_path = path.with_name("library.c")
-    source_path.write_text(f"#include <sys/socket.h>\n__attribute__((constructor)) void start() {{ {constructor} }}")
+    source_path.write_text(
+        f"#include <sys/socket.h>\n{definitions}\n__attribute__((constructor)) void start() {{ {constructor} }}"
+    )
     result = runner.run_command("cc", "-shared", "-fPIC", "-o", path, source_path)
     assert result.exit_status == 0, result.stderr
 
@@ -100,6 +100,15 @@ def test_host_without_a_device_does_not_load_libfabric(runner, option):
     result = run_model(runner, "--fabric", option, "--report", environment={"LD_DEBUG": "files"})
     assert result.exit_status == 0 and "libmpi_abi" in result.stderr
     assert "libfabric" not in result.stderr and "fabric:" not in result.stderr
+
+
+@pytest.mark.skipif(HAS_RDMA_DEVICE or find_namespace_error() is not None, reason="needs namespaces and no RDMA device")
+def test_untested_provider_is_named_but_not_selected(runner):
+    script = 'mount -t tmpfs none /sys/bus; mkdir -p /sys/bus/pci/drivers/efa/0/infiniband_verbs; exec "$@"'
+    job = (get_tool_path("mpiexec"), "-n", 2, "--virtual-nodes", 2, "--fabric", "auto", MODEL_PATH, "--steps", 20)
+    result = runner.run_command("unshare", "-Urm", "sh", "-ec", script, "sh", "env", "LD_DEBUG=files", *job)
+    assert result.exit_status == 0 and "libmpi_abi" in result.stderr and "libfabric.so" not in result.stderr
+    assert result.stderr.count("which is untested; --fabric efa selects it") == 1
 
 
 def test_provider_that_cannot_start_gives_one_warning(runner):
@@ -132,6 +141,49 @@ def test_provider_that_would_prevent_images_is_not_used(runner, image_job, tmp_p
     image_job.start(ranks=2, nodes=2, environment={"FI_PROVIDER_PATH": str(tmp_path)})
     image_job.wait_for_images(2)
     assert "it leaves a descriptor for socket:" in image_job.finish().stderr
+
+
+@needs_images
+@pytest.mark.skipif(PROVIDER != "tcp", reason="it connects to the provider's socket")
+def test_incomplete_connection_to_the_provider_prevents_no_image(runner, image_job, fabric_events):
+    job = image_job.start(ranks=2, nodes=2, interval_s=NO_IMAGE_INTERVAL_S)
+    fabric_events.wait_for_ranks(range(2))
+    owner = f"pid={job.find_rank(0).pid},"
+
+    def list_sockets(*options):
+        return [line for line in runner.run_command("ss", "-Htnp", *options).stdout.splitlines() if owner in line]
+
+    (listener,) = list_sockets("--listening")
+    host, _, port = listener.split()[3].rpartition(":")
+    with socket.create_connection((host, int(port))) as peer:
+        wait_until(lambda: list_sockets("dport", f":{peer.getsockname()[1]}"), "rank 0 to accept the connection")
+        assert "saved image 1" in image_job.run_tool("save").stdout
+    assert image_job.finish().stderr == ""
+
+
+@needs_images
+@pytest.mark.skipif(PROVIDER != "tcp", reason="it blocks the provider's socket")
+def test_provider_that_does_not_connect_delays_no_image(runner, image_job, tmp_path, fabric_events):
+    """The first image makes the ranks open the provider again, which then accepts no connection."""
+    definitions = f"""
+        #include <errno.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int accept(int descriptor, struct sockaddr* address, socklen_t* size) {{
+          if (access("{tmp_path}/block", F_OK) != 0) return syscall(SYS_accept4, descriptor, address, size, 0);
+          (void)!write(STDOUT_FILENO, "blocked\\n", 8);
+          usleep(100000);
+          errno = EAGAIN;
+          return -1;
+        }}"""
+    build_library(runner, tmp_path / "blocking.so", "", definitions)
+    job = image_job.start("-x", f"LD_PRELOAD={tmp_path}/blocking.so", ranks=2, nodes=2, interval_s=NO_IMAGE_INTERVAL_S)
+    fabric_events.wait_for_ranks(range(2))
+    (tmp_path / "block").touch()
+    assert "saved image 1" in image_job.run_tool("save").stdout
+    job.wait_for_output("blocked")
+    assert "saved image 2" in image_job.run_tool("save").stdout
+    image_job.finish()
 
 
 def test_forecast_survives_a_lost_node(runner, tmp_path, agent_events, fabric_events):
@@ -207,8 +259,9 @@ def test_failed_peer_is_named(runner, tmp_path, fabric_events, signal_number):
 
 
 @pytest.mark.skipif(PROVIDER != "tcp", reason="the program injects the faults into sockets")
-def test_messages_arrive_in_order_through_resets_of_the_provider(runner):
-    result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, get_program_path("direct_links"), "stream", "reset")
+@pytest.mark.parametrize("fault", ["reset", "corruption"])
+def test_messages_arrive_in_order_through_faults_of_the_provider(runner, fault):
+    result = runner.run_mpiexec("-n", 2, "--virtual-nodes", 2, get_program_path("direct_links"), "stream", fault)
     assert (result.exit_status, result.stderr) == (0, "") and "fault_count=0" not in result.stdout
 
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.fabric import needs_libfabric
 from support.known_issues import mark_timing_dependent_bug
 from support.paths import get_program_path, is_sanitized_build
 from support.waiting import wait_until
@@ -39,3 +40,14 @@ def test_a_busy_member_hides_no_deadlock_in_a_group_construction(runner):
     """What remains of missing_communicator_hides_deadlock_behind_busy_member"""
     job = runner.start_mpiexec("-n", 10, get_program_path("hidden_deadlocks"), "blocked_group_leader")
     wait_until(lambda: "deadlock: rank 0 -> rank 9 -> rank 0" in job.read_stderr(), "the deadlock error", 15)
+
+
+@needs_libfabric
+@pytest.mark.skipif(is_sanitized_build(), reason="sanitizers report the crash")
+@mark_timing_dependent_bug("the tcp provider of libfabric 1.17 does not check its own headers")
+def test_a_corrupted_header_of_the_provider_costs_only_time(runner):
+    options = ("-n", 2, "--virtual-nodes", 2, "--network", "direct", "--fabric", "tcp")
+    result = runner.run_mpiexec(*options, get_program_path("direct_links"), "stream", "provider_corruption")
+    if "wrong message" in result.stderr:
+        pytest.fail(result.stderr)
+    assert result.exit_status == 0

@@ -1,10 +1,14 @@
 // Usage: direct_links SCENARIO [FAULT [ARGUMENT]]. Every received word is checked. Rank 0 prints "key=value" results.
 //
-// The program replaces sendmsg, and so injects FAULT into the writes of the ranks' own TCP sockets.
+// The program replaces sendmsg, and so injects FAULT into the writes of the ranks' own TCP sockets. Those include
+// the sockets of libfabric's tcp provider, where "corruption" changes Libra's packet and "provider_corruption" the
+// provider's own header.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,11 +17,13 @@
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <map>
 #include <numeric>
 #include <random>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -34,6 +40,28 @@ std::atomic<int> fault_interval;     // in writes, on average; 0 for none
 std::atomic<bool> is_fault_pending;  // for the next write
 std::atomic<int> fault_count;
 std::atomic<int> write_count;
+constexpr int kMaxDescriptorCount = 1024;
+std::atomic<ino_t> provider_socket_inodes[kMaxDescriptorCount];  // by descriptor
+
+bool is_in_libfabric(const void* address) {
+  Dl_info info{};
+  return ::dladdr(address, &info) != 0 && std::strstr(info.dli_fname, "/libfabric.so") != nullptr;
+}
+
+ino_t read_inode(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 ? status.st_ino : 0;
+}
+
+int record_socket(long descriptor, const void* caller_address) {
+  if (descriptor >= 0 && descriptor < kMaxDescriptorCount && is_in_libfabric(caller_address))
+    provider_socket_inodes[descriptor] = read_inode(static_cast<int>(descriptor));
+  return static_cast<int>(descriptor);
+}
+
+bool is_provider_socket(int descriptor) {
+  return descriptor < kMaxDescriptorCount && provider_socket_inodes[descriptor] == read_inode(descriptor);
+}
 
 bool is_tcp_socket(int descriptor) {
   int domain = 0;
@@ -53,7 +81,18 @@ ssize_t write_with_fault(int descriptor, const iovec& part, int flags) {
   std::string bytes(static_cast<const char*>(part.iov_base), (part.iov_len + 1) / 2);
   if (fault == "reset") ::shutdown(descriptor, SHUT_RDWR);
   if (fault == "reset" || fault == "loss") return static_cast<ssize_t>(part.iov_len);
-  if (fault == "corruption") bytes[draw_write_number(static_cast<int>(bytes.size()))] ^= 4;
+  if (fault.ends_with("corruption")) bytes[draw_write_number(static_cast<int>(bytes.size()))] ^= 4;
+  return ::send(descriptor, bytes.data(), bytes.size(), flags);
+}
+
+// The last part is Libra's packet. Every other fault changes its header, which is too short for a random choice.
+ssize_t write_corrupted_packet(int descriptor, std::span<const iovec> parts, int flags) {
+  constexpr std::size_t kPacketHeaderSize = 40;
+  std::string bytes;
+  for (const iovec& part : parts) bytes.append(static_cast<const char*>(part.iov_base), part.iov_len);
+  const std::size_t packet_size = parts.back().iov_len;
+  const std::size_t range_size = ++fault_count % 2 == 0 ? std::min(packet_size, kPacketHeaderSize) : packet_size;
+  bytes[bytes.size() - packet_size + draw_write_number(static_cast<int>(range_size))] ^= 4;
   return ::send(descriptor, bytes.data(), bytes.size(), flags);
 }
 
@@ -286,8 +325,12 @@ void run_all_pairs() {
     ::usleep(5000);
   }
   int socket_count = 0;
-  for (int descriptor = 0; descriptor < 1024; ++descriptor) socket_count += is_tcp_socket(descriptor) ? 1 : 0;
+  int provider_socket_count = 0;
+  for (int descriptor = 0; descriptor < kMaxDescriptorCount; ++descriptor) {
+    if (is_tcp_socket(descriptor)) ++(is_provider_socket(descriptor) ? provider_socket_count : socket_count);
+  }
   print_maximum("socket_count", socket_count);
+  print_maximum("provider_socket_count", provider_socket_count);
 }
 
 void run_deadlock() {
@@ -321,10 +364,20 @@ extern "C" [[gnu::visibility("default")]] ssize_t sendmsg(int descriptor, const 
     ++write_count;
     const int interval = fault_interval;
     if (is_fault_pending.exchange(false) || (interval > 0 && draw_write_number(interval) == 0)) {
+      if (fault == "corruption" && is_provider_socket(descriptor))
+        return write_corrupted_packet(descriptor, {message->msg_iov, message->msg_iovlen}, flags);
       return write_with_fault(descriptor, message->msg_iov[0], flags);
     }
   }
   return ::syscall(SYS_sendmsg, descriptor, message, flags);
+}
+
+extern "C" [[gnu::visibility("default")]] int socket(int domain, int type, int protocol) noexcept {
+  return record_socket(::syscall(SYS_socket, domain, type, protocol), __builtin_return_address(0));
+}
+
+extern "C" [[gnu::visibility("default")]] int accept(int descriptor, sockaddr* address, socklen_t* size) {
+  return record_socket(::syscall(SYS_accept4, descriptor, address, size, 0), __builtin_return_address(0));
 }
 
 int main(int argc, char** argv) {

@@ -20,10 +20,12 @@ struct NativeProvider {
   const char* device_pattern;
 };
 
-// In the order of preference. A provider that runs over the kernel's IP stack is slower than Libra's own sockets.
-constexpr NativeProvider kNativeProviders[] = {{"cxi", "/dev/cxi[0-9]*"},
-                                               {"efa", "/sys/bus/pci/drivers/efa/*/infiniband_verbs"},
-                                               {"verbs;ofi_rxm", "/dev/infiniband/uverbs*"}};
+// A provider that runs over the kernel's IP stack is slower than Libra's own sockets.
+constexpr NativeProvider kAutomaticProvider{"verbs;ofi_rxm", "/dev/infiniband/uverbs*"};
+// They would give the speed of Slingshot and EFA, but have never run, and the trial cannot show that they survive
+// images, forks and dead peers. Select one automatically once it has passed the fault tests (journal/fabric.md).
+constexpr NativeProvider kUntestedProviders[] = {{"cxi", "/dev/cxi[0-9]*"},
+                                                 {"efa", "/sys/bus/pci/drivers/efa/*/infiniband_verbs"}};
 
 bool has_matching_path(const char* pattern) {
   glob_t matches{};
@@ -36,13 +38,18 @@ bool allows_fabric(const JobDescription& job) {
   return job.fabric != kNoFabric && job.network_mode != NetworkMode::kAgent && job.placement.get_node_count() > 1;
 }
 
-std::vector<std::string> list_candidates(const std::string& option) {
-  if (option != kAutomaticFabric) return {option};
-  std::vector<std::string> names;
-  for (const NativeProvider& provider : kNativeProviders) {
-    if (has_matching_path(provider.device_pattern)) names.emplace_back(provider.name);
+// Returns an empty name if there is no provider to try.
+std::string select_provider(const std::string& option) {
+  if (option != kAutomaticFabric) return option;
+  return has_matching_path(kAutomaticProvider.device_pattern) ? kAutomaticProvider.name : "";
+}
+
+std::optional<std::string> describe_untested_device() {
+  for (const auto& [name, device_pattern] : kUntestedProviders) {
+    if (has_matching_path(device_pattern))
+      return format_text("its device needs the provider {0}, which is untested; --fabric {0} selects it", name);
   }
-  return names;
+  return std::nullopt;
 }
 
 // The result is one line, which is empty after a success.
@@ -83,21 +90,21 @@ std::optional<std::string> run_trial(const fabric::EndpointSettings& settings, b
 
 }  // namespace
 
-bool may_use_fabric(const JobDescription& job) { return allows_fabric(job) && !list_candidates(job.fabric).empty(); }
+bool may_use_fabric(const JobDescription& job) { return allows_fabric(job) && !select_provider(job.fabric).empty(); }
 
 FabricChoice choose_fabric(const JobDescription& job, const Address& host_address,
                            const std::function<void()>& on_waiting) {
   if (!allows_fabric(job)) return {.obstacle = "its options rule libfabric out"};
   const bool takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication;
-  FabricChoice choice{.obstacle = "it has no RDMA device"};
-  for (const std::string& provider : list_candidates(job.fabric)) {
-    const fabric::EndpointSettings settings{provider, host_address};
+  const fabric::EndpointSettings settings{select_provider(job.fabric), host_address};
+  FabricChoice choice{.obstacle = "it has no RDMA device", .is_expected = !settings.provider.empty()};
+  if (choice.is_expected) {
     const std::optional<std::string> obstacle = run_trial(settings, takes_images, on_waiting);
     if (!obstacle) return {settings};
-    if (!std::exchange(choice.is_expected, true))
-      choice.obstacle = format_text("the provider {} is not usable: {}", provider, *obstacle);
+    choice.obstacle = format_text("the provider {} is not usable: {}", settings.provider, *obstacle);
   }
-  return choice;
+  const std::optional<std::string> device = job.fabric == kAutomaticFabric ? describe_untested_device() : std::nullopt;
+  return device ? FabricChoice{.obstacle = *device, .is_expected = true} : choice;
 }
 
 HostFabric::HostFabric(FabricChoice choice, int slot, std::function<void(const std::string&)> print_diagnostic)

@@ -18,7 +18,7 @@ struct FabricChoice {
 // Whether choose_fabric has a provider to try on this host.
 bool may_use_fabric(const JobDescription& job);
 
-// Tries the providers in a child process, so that one that crashes, hangs or prevents images never runs in a rank. It
+// Tries the provider in a child process, so that one that crashes, hangs or prevents images never runs in a rank. It
 // does nothing on a host without an RDMA device, unless --fabric names a provider. The process must have no other
 // thread. `on_waiting` runs every kLauncherHeartbeatInterval.
 FabricChoice choose_fabric(const JobDescription& job, const Address& host_address,
