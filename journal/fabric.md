@@ -55,10 +55,49 @@ One run of 1,118 tests with `LIBRA_FABRIC=tcp LIBRA_NETWORK=direct`, eight at a 
 | Tests | Cause | Afterwards |
 |---|---|---|
 | 2 on the size of images, 1 on the memory bound, 3 with a late freeze | the three findings above | pass |
-| 3 that corrupt a byte of any socket of the rank | the byte is in the provider's own header, and libfabric crashes. The rank fails; no wrong value is delivered | still fail; the manual says so |
-| 2 that count a rank's sockets | the provider has sockets of its own, and a fabric disables the joining of short messages | do not apply |
-| 1 with 24 ranks under 256 descriptors | every rank opens its socket to the link broker, which the budget now charges | still fails: the save needs more than the budget says |
-| 3 others: a recovery of 5.02 s against 5, a verdict that named one rank of two, an error of pytest's | probably the load | passed once more |
+| 3 that corrupt a byte of any socket of the rank | the test changes the first part of a write, which there is always the provider's own header, and libfabric crashes in `fi_cq_read`. No wrong value is delivered | they corrupt Libra's packet and its header instead. The provider's header is a known issue |
+| 1 that counts a rank's sockets | the provider has sockets of its own | it counts the two kinds separately |
+| 1 that expects no link on a slow network | a fabric disables the joining of short messages | one case for each |
+| 1 with 24 ranks under 256 descriptors | the agent's budget was wrong without a fabric too; see below | passes |
+| 1 verdict that named one absent rank of two | probably a report whose probes were not blocked: it was neither in the wait graph nor among the active ones. A scripted report shows that gap; the failure itself did not recur | that rank is named |
+| 1 error of pytest's | `signal.signal` in a worker's second thread | the test needs no handler |
+| 1 recovery of 5.02 s against 5 | not found. The load was 400, and a restarted rank's `MPI_Init` waits for the provider | unchanged |
+
+A second run, of 958 tests before it was stopped, found one more cause, twice: "descriptor 33 is a socket", after which the rank could never be saved or moved again. The `tcp` provider
+does not close a socket that it has accepted if the handshake is incomplete. 34 saves at the moment of the first fabric packet did not reproduce it. Two endpoints in one process that
+are closed after a few random polls did: 172 leaks in 1,927 rounds, all of them accepted sockets. With `AcceptedSocketCloser` there are none in 1,577. The trial cannot see
+such a leak, since it has no peer.
+
+### The descriptors of a save
+
+The wrong guess was that the link broker's sockets had broken a correct budget. At the limit that `mpiexec` names, a save of 24 ranks per node failed with `--fabric none` too. The test
+of that limit had too few ranks per node to notice.
+
+| Not charged | Descriptors | Now |
+|---|---|---|
+| shard files, which stay open to be synced together | 1 per rank and layer | as many as the limit leaves, and at least 4 |
+| output files, for the same reason | up to 64 | kept only in the lower half of the limit |
+| the shards that a copy to the archive holds open | up to 5 per rank | charged |
+| the socket to the link broker, without a fabric | 1 per rank | charged |
+
+The peak of an image of 16 ranks was then 180 of 181, and one run of 19 had a warning, so the shared part has 8 more. Charging everything would have been simpler, but would refuse 24 ranks under 256 descriptors.
+
+## Which providers `auto` selects
+
+At first it selected `cxi` and `efa` too. By `fi_efa(7)` and `fi_cxi(7)`, `fi_getinfo` negotiates what the endpoint needs: `FI_EP_RDM`, `FI_MSG`, manual progress, and `FI_MR_ENDPOINT` for `cxi`. A missing
+wait object falls back to polling, and a path that does not work, as with different VNIs, stays on TCP. But nothing negotiates or documents what a provider does when it is closed with traffic in flight, or unloaded, and
+the trial has no peer. Both providers that have run had a bug exactly there: a crash and a leak. So `auto` selects only `verbs;ofi_rxm`, and a host with one of the other devices gets a warning that names the option.
+
+## Trials as a user
+
+| Trial | Result |
+|---|---|
+| the coastal model over `tcp`, `net`, `udp;ofi_rxd`, `sockets` and `shm`, and over `tcp` of libfabric 2 | one checksum |
+| `verbs`, `efa` and `psm2` without a device, a wrong name, a conflicting `FI_PROVIDER`, an empty library file | one warning, and TCP |
+| `ulimit -l` of 64 KiB, 8 MiB and 16 MiB on software RoCE | one warning, and TCP; 64 MiB works |
+| `ulimit -v` of 200 MB | works |
+| `ulimit -n` of 12 to 36 in the ranks | the right checksum. At 12, 24 and 28 the model then returned 1; at the latter two the provider had taken the descriptor for its last `dup` |
+| an image under `ulimit -n 30` | failed: the reopened provider could not connect to itself, and the freeze waited 10 s for that check. A freeze now cancels it |
 
 ## Cost
 
