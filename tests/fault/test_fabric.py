@@ -232,6 +232,17 @@ def test_host_without_the_provider_joins_the_others_over_tcp(join_job, fabric_ev
 
 
 @needs_images
+def test_image_resumes_without_the_fabric_and_without_a_warning(image_job, fabric_events):
+    image_job.start(ranks=2, nodes=2, interval_s=NO_IMAGE_INTERVAL_S)
+    fabric_events.wait_for_ranks(range(2))
+    image_job.run_tool("stop")
+    assert image_job.job.wait().exit_status == 75
+    image_job.start("--resume", "--fabric", "none", ranks=2, nodes=2)
+    image_job.wait_for_images(2)
+    assert "warning" not in image_job.finish().stderr
+
+
+@needs_images
 def test_node_moves_to_a_host_without_the_provider_and_back(runner, join_job, fabric_events):
     start_hosts(join_job, [], [], ["--fabric", "missing"])
     fabric_events.wait_for_ranks(range(2))

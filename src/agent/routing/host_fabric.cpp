@@ -94,7 +94,7 @@ bool may_use_fabric(const JobDescription& job) { return allows_fabric(job) && !s
 
 FabricChoice choose_fabric(const JobDescription& job, const Address& host_address,
                            const std::function<void()>& on_waiting) {
-  if (!allows_fabric(job)) return {.obstacle = "its options rule libfabric out"};
+  if (!allows_fabric(job)) return {};
   const bool takes_images = !job.checkpoint_directory.empty() && job.checkpoint_mode != CheckpointMode::kApplication;
   const fabric::EndpointSettings settings{select_provider(job.fabric), host_address};
   FabricChoice choice{.obstacle = "it has no RDMA device", .is_expected = !settings.provider.empty()};
@@ -113,7 +113,7 @@ HostFabric::HostFabric(FabricChoice choice, int slot, std::function<void(const s
 }
 
 void HostFabric::report_error(const std::string& text) {
-  if (std::exchange(has_warned_, true)) return;
+  if ((text.empty() && choice_.obstacle.empty()) || std::exchange(has_warned_, true)) return;
   print_diagnostic_(format_text(
       "warning: direct links of --node-index {} ({}) use TCP instead of libfabric: {}; --fabric none hides this", slot_,
       get_host_name(),

@@ -11,7 +11,7 @@ namespace libra {
 
 struct FabricChoice {
   fabric::EndpointSettings settings;
-  std::string obstacle;      // why the settings have no provider
+  std::string obstacle;      // why the settings have no provider; empty if the job's options ask for none
   bool is_expected = false;  // whether --fabric names a provider, or the host has a device for one
 };
 
