@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support.image_job import needs_images
+from support.image_job import needs_images, read_job_id
 from support.job import AGENT_PROCESS_NAME
 from support.moves import check_no_step_repeats, check_rank_files, drain_hosts, list_image_files, start_drain
 from support.moving_job import MovingJob, mount_private_directories, move_there_and_back
