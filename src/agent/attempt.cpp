@@ -380,8 +380,13 @@ void Attempt::continue_moved_nodes() {
                              checkpoint_.version != 0 && !checkpoint_.image_nodes);
   });
   if (failure) return handle_restore_failure(*failure);
-  agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this),
-                                            std::move(sections));
+  const auto recover_output = [this, sections = std::make_shared<OutputRecovery::Sections>(std::move(sections))] {
+    if (is_stopping_) return;
+    agent_.checkpoint_service->recover_output(std::bind_front(&Attempt::handle_output_recovery, this),
+                                              std::move(*sections));
+  };
+  has_adopted_ranks_ ? recover_output()
+                     : journal_.undo_abandoned_changes(roster_.move->continued_generations, recover_output);
 }
 
 // No rank has run since the move, so they can continue on their old hosts. If that fails too, the job restarts.

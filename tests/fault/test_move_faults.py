@@ -368,3 +368,30 @@ def test_restart_rolls_back_files_that_have_left_their_host_and_returned(job):
     move_there_and_back(job, first_steps, "for name in log later; do echo 3 >> $name; done; touch new", ["crash"])
     job.wait_for_success([0, 1])
     assert read_current_files(job) == {"log": "1\n2\n3\n", "later": "2\n3\n", "new": ""}
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_host_that_has_missed_a_rollback_undoes_its_files_before_its_node_returns(job):
+    mount_private_directories(job, 2, "work")
+    gate_paths = [job.directory / f"gate-{index}" for index in range(2)]
+    flag_path = job.directory / "has_crashed"
+    command = f"if test -e {flag_path}; then touch new; else echo abandoned >> log; mkdir results; fi"
+    steps = [f"gate={gate_paths[0]}", f"1:{command}", f"gate={gate_paths[1]}", "1:mkdir results && echo 1 >> log"]
+    job.start_hosts(
+        2, 0, "-ppn", 1, "--grace-period", 1, "env", "NO_CHECKPOINTS=1", get_program_path("scripted_saves"), *steps
+    )
+    job.wait_for_output("waiting at the gate", 2)
+    job_id = read_job_id(job.jobs[0].find_rank(0).parent_pid)
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    gate_paths[0].touch()
+    job.wait_for_output("waiting at the gate", 4)
+    drain_hosts(job.runner, job_id, "node-1")
+    job.jobs[1].process.wait(60)
+    flag_path.touch()
+    send_signal_if_alive(job.jobs[0].find_rank(0).pid, signal.SIGKILL)
+    job.wait_for_output("waiting at the gate", 6)
+    job.start_host(1)
+    wait_until((job.directory / "host1" / "new").exists, "the return of the node")
+    gate_paths[1].touch()
+    job.wait_for_success([0, 1])
+    assert read_tree(job.directory / "host1") == {"log": "1\n", "new": ""}

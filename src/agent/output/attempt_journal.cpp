@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "agent/output/abandoned_changes.h"
 #include "file_journal/access_ring.h"
 #include "file_journal/activity_stamps.h"
 #include "file_journal/exclusions.h"
@@ -113,13 +114,8 @@ void AttemptJournal::continue_files(const std::set<std::uint32_t>& continued_gen
     for (const std::string& path : paths)
       append_access(*get_state(), file_journal::AccessKind::kChangedName, rank % NodeState::kMaxRankCount, path);
   }
-  file_journal::History history = position_->history;
-  for (const std::uint32_t generation : continued_generations) {
-    if (!history.is_start())
-      history.last_boundaries[generation] = storage::get_save_number(storage::compose_final_version(generation));
-  }
-  keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_, std::move(history),
-                                         continued_generations);
+  keeper_ = std::make_shared<RootKeeper>(location_, position_->generation, node_index_,
+                                         compute_continued_history(continued_generations), continued_generations);
   post_operation(&RootKeeper::reopen_stamps);
   start_keeper();
 }
@@ -129,6 +125,34 @@ void AttemptJournal::set_carried_open_paths(const std::set<std::string>& paths) 
   job_journal_.thread.post_task([keeper = keeper_, paths] {
     keeper->set_carried_open_paths(paths);
     return nullptr;
+  });
+}
+
+file_journal::History AttemptJournal::compute_continued_history(
+    const std::set<std::uint32_t>& continued_generations) const {
+  file_journal::History history = position_->history;
+  for (const std::uint32_t generation : continued_generations) {
+    if (!history.is_start())
+      history.last_boundaries[generation] = storage::get_save_number(storage::compose_final_version(generation));
+  }
+  return history;
+}
+
+void AttemptJournal::undo_abandoned_changes(const std::set<std::uint32_t>& continued_generations,
+                                            std::function<void()> on_finished) {
+  const file_journal::RollbackOptions options{location_,
+                                              compute_continued_history(continued_generations),
+                                              position_->generation,
+                                              has_checkpoints(),
+                                              exclusions_,
+                                              position_->has_later_checkpoint};
+  job_journal_.thread.post_task([this, options, continued_generations, on_finished = std::move(on_finished),
+                                 lifetime = std::weak_ptr(lifetime_)] {
+    return [this, on_finished, lifetime, lines = libra::undo_abandoned_changes(options, continued_generations)] {
+      if (lifetime.expired()) return;
+      std::ranges::for_each(lines, handlers_.on_node_message);
+      on_finished();
+    };
   });
 }
 

@@ -45,6 +45,8 @@ class AttemptJournal {
                       const std::map<int, std::set<std::string>>& changed_paths);
   // See RootKeeper.
   void set_carried_open_paths(const std::set<std::string>& paths);
+  // Call it after continue_files(), before the files of a node arrive on this host; see abandoned_changes.h.
+  void undo_abandoned_changes(const std::set<std::uint32_t>& continued_generations, std::function<void()> on_finished);
   // Call it after continue_files(), with the paths that the move has written or renamed on this host's own disks.
   void handle_replaced_paths(const std::set<std::string>& paths);
   void stop_rollback() { rollback_.cancel(); }
@@ -70,6 +72,7 @@ class AttemptJournal {
 
   bool has_checkpoint_calls() const;
   bool has_checkpoints() const { return expects_images_ || has_checkpoint_calls(); }
+  file_journal::History compute_continued_history(const std::set<std::uint32_t>& continued_generations) const;
   void create_state();
   void start_keeper();
   void post_operation(void (file_journal::RootKeeper::*operation)());
@@ -89,6 +92,7 @@ class AttemptJournal {
   RollbackProtocol rollback_;
   std::shared_ptr<file_journal::RootKeeper> keeper_;  // only the thread uses its contents
   Timer stamp_timer_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
 }  // namespace libra
