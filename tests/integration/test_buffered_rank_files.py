@@ -73,6 +73,7 @@ STREAM_CASES = {
 # The first write of "record" stores its bytes, and then stays in the kernel for 0.5 s of CPU time, or until the
 # save has ended.
 SLOW_WRITE_SOURCE = """
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <atomic>
 #include <cstring>
@@ -82,11 +83,15 @@ extern "C" ssize_t write(int descriptor, const void* bytes, size_t byte_count) {
   const ssize_t result = syscall(SYS_write, descriptor, bytes, byte_count);
   if (byte_count != 6 || memcmp(bytes, "record", 6) != 0 || is_written) return result;
   memset(random_bytes, 1, sizeof random_bytes);  // A page fault could block getrandom, and a flush never blocks here.
+  rusage start_usage{}, end_usage{};
+  getrusage(RUSAGE_THREAD, &start_usage);
   is_written = true;
   for (timespec time{}; !is_saved && time.tv_sec == 0 && time.tv_nsec < 500'000'000;) {
     syscall(SYS_getrandom, random_bytes, sizeof random_bytes, 0);
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   }
+  getrusage(RUSAGE_THREAD, &end_usage);
+  if (end_usage.ru_nvcsw != start_usage.ru_nvcsw) syscall(SYS_write, 2, "blocked\\n", 8);
   return result;
 }
 """
@@ -164,7 +169,10 @@ def test_a_flush_in_another_thread_is_not_saved_twice(runner, tmp_path):
         MPIX_Checkpoint_save(1);
         is_saved = true;
         writer.join();"""
-    assert save_from_cpp(runner, tmp_path, statements, includes=SLOW_WRITE_SOURCE) == (b"record", "")
+    contents, stderr = save_from_cpp(runner, tmp_path, statements, includes=SLOW_WRITE_SOURCE)
+    if stderr == "blocked\n":
+        pytest.skip("the kernel has blocked the writer, as for a page migration; a known issue covers that")
+    assert (contents, stderr) == (b"record", "")
 
 
 @pytest.mark.parametrize(
