@@ -44,8 +44,13 @@ class Disks:
         return self.mount_path / str(host) / "checkpoints"
 
     def get_history_directory(self) -> Path:
-        """All hosts share it. Like their disks, it is in memory, so that a recovery does not wait for other tests."""
+        """All hosts share it. It is in memory until mount_history_disk."""
         return self.mount_path / "history"
+
+    def mount_history_disk(self, directory: Path) -> None:
+        """Stores the history in the new `directory`, so that recovery times include the journal's syncs there."""
+        directory.mkdir()
+        self.run_script(f"mount --bind '{directory}' history")
 
     def get_archive_directory(self) -> Path:
         return self.mount_path / "archive"

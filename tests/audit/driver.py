@@ -32,6 +32,9 @@ class JobOptions:
     scenario_count: int = 1
     node_count: int | None = None
     keeps_logs: bool = False
+    # For a job beside other tests, whose writes delay the journal's syncs beyond the limits on a recovery. It is off
+    # because those limits include the syncs. See journal/changed-tests-after-a72d9d7.md.
+    has_history_in_memory: bool = False
 
 
 def run_scenarios(injector: Injector, names: list[str], report: Report) -> None:
@@ -85,6 +88,8 @@ def audit_job(options: JobOptions, seed: int) -> Report:
         cluster = (ImageCluster if layout.takes_images else Cluster)(
             runner, directory, seed, layout, options.node_count
         )
+        if not options.has_history_in_memory:
+            cluster.disks.mount_history_disk(directory / "history-disk")
         injector = (
             ImageInjector(cluster, generator, report=report)
             if isinstance(cluster, ImageCluster)
@@ -108,6 +113,7 @@ def audit_job(options: JobOptions, seed: int) -> Report:
         shutil.copytree(history_directory, directory / "history", ignore=shutil.ignore_patterns(".libra-journal-*"))
     finally:
         runner.kill_jobs()
+        shutil.rmtree(directory / "history-disk", ignore_errors=True)
     if any(directory.rglob(NUMBERED_LOG_PATTERN)):
         report.merge_report(check_image_evidence(read_image_evidence(directory)))
     elif cluster.logs.ranks:

@@ -119,7 +119,8 @@ TAMPERINGS = [
 
 
 def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
-    report = audit_job(JobOptions(tmp_path, ["kill_rank", "deadlock"], keeps_logs=True), SEED)
+    options = JobOptions(tmp_path, ["kill_rank", "deadlock"], keeps_logs=True, has_history_in_memory=True)
+    report = audit_job(options, SEED)
     assert report.violations == []
     original = tmp_path / f"seed-{SEED}"
     evidence = read_evidence(original)
@@ -136,7 +137,14 @@ def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
 )
 @pytest.mark.usefixtures("each_network")
 def test_audit_passes(tmp_path, scenarios):
-    report = audit_job(JobOptions(tmp_path, scenarios), SEED)
+    report = audit_job(JobOptions(tmp_path, scenarios, has_history_in_memory=True), SEED)
     assert report.violations == []
     assert report.counts["faults"] >= len(scenarios)
     assert report.counts["messages"] > 0
+
+
+@pytest.mark.exclusive
+def test_recoveries_meet_their_limits_with_the_history_on_a_disk(tmp_path):
+    report = audit_job(JobOptions(tmp_path, ["kill_rank", "kill_agent"]), SEED)
+    assert report.violations == []
+    assert report.counts["history lines"] > 0

@@ -96,7 +96,8 @@ TAMPERINGS = [
 
 @pytest.mark.slow
 def test_checker_rejects_each_tampering_of_a_passing_record(tmp_path):
-    report = audit_job(JobOptions(tmp_path, ["image_kill_rank", "drain_host"], keeps_logs=True), SEED)
+    options = JobOptions(tmp_path, ["image_kill_rank", "drain_host"], keeps_logs=True, has_history_in_memory=True)
+    report = audit_job(options, SEED)
     assert report.violations == []
     assert report.counts["moves of a rank"] > 0
     original = tmp_path / f"seed-{SEED}"
