@@ -2,7 +2,7 @@
 
 **Rule.** A fault test's limits, timing, workload and seed must not change to make it pass. A wrong test may be replaced only by one as strict.
 
-**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from a72d9d7 to LASTCOMMIT, and the three changes that
+**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from a72d9d7 to b117fb4, and the three changes that
 `changed-tests-after-bcbfa53.md` left unchecked. It ran none of the old tests, so the verdicts are model-labelled and rest on reading. Pure additions are omitted. Its own change is listed apart.
 
 ## The three unchecked changes
@@ -11,7 +11,13 @@
 |---|---|---|
 | The audit's `fill_disk*` without a spare | The other disks have 8 node states free | As strict. The checks and limits are the same, the old scenario contradicted the manual, and `survive_full_disk` requires the other outcome at 40 states. No scenario is near the threshold of 18 |
 | The audit's check of P4 | A rank needs no error if a planned restart ends it first | **A new exemption, but narrow.** It needs the announcement, a next attempt on more hosts, and a last sign of life before the error was due. The manual says that such ranks get no error, so the old check was wrong. It does not require that the job names the failed rank |
-| The rehearsal's drain | An agent may still run when its 30 s of notice end | **Weaker than the manual allows.** It accepts that in every drain, but the manual only after `until the next image`. The ranks must still have left, and the job must still continue without a restart. Fix: accept a running agent only with that message |
+| The rehearsal's drain | An agent may still run when its 30 s of notice end | **It was weaker than the manual allows,** since it accepted that in every drain. Since ba62bef it does so only after `until the next image`, which is the manual's rule. The ranks must have left in any case |
+
+## Weakened
+
+| Test | Change | Verdict |
+|---|---|---|
+| The fault `corruption` of `direct_links.cpp`, only over libfabric's `tcp` | It changes Libra's packet instead of the provider's header | **Another fault.** The old one crashes libfabric 1.17, so P3 does not hold for it. It remains as an expected failure with a known issue. The new one does test Libra's checksum, which the old one never reached |
 
 ## Restored
 
@@ -29,6 +35,10 @@
 | `test_ranks_move_first_if_the_checkpoint_files_would_take_too_long` | Another pattern for the held write | Stricter: the old one matched no file, and the test now waits for the injection |
 | `test_fault_during_a_move`, `SeededMoves.KeepEveryPromiseUnderFaults` | A restart must name the lost node | Stricter |
 | `test_a_node_leaves_its_slow_host`, two `SlowHosts` simulations, `test_move_goes_to_another_spare_...` | Further assertions and cases | Stricter |
+| `test_link_count_is_bounded` and other users of `socket_count` | The provider's sockets are counted and bounded apart | The same without a fabric |
+| `test_short_messages_stay_with_the_agents_on_a_slow_network` | Both cases pass `--fabric none`; a third expects links over `tcp` | The same on a machine without a fabric |
+| `block_opening`; the helpers of `test_move_faults.py`; the tests of a descriptor limit and of the provider's resets | Another signal; moved to `support/`; one more case each | No assertion changed |
+| `tools/demo.sh` | More steps, and a longer run if the job ended before a node could be killed | As strict: a run with the kill is never repeated |
 | `ImageSchedule`, `StatusText` | New parameters; "1 rank on 1 node" | The same values |
 
 ## The audit's history, not checked independently
