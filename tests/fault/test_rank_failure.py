@@ -23,10 +23,10 @@ def start_running_job(runner, tmp_path, *options, scenario="run", **popen_option
     return job
 
 
-def assert_job_completes(job, tmp_path):
+def assert_job_completes(job, tmp_path, stderr_pattern=""):
     (tmp_path / "stop").touch()
     result = job.wait()
-    assert (result.exit_status, result.stderr) == (0, "")
+    assert result.exit_status == 0 and re.fullmatch(stderr_pattern, result.stderr), result
 
 
 @pytest.mark.parametrize("rank", [0, 5])
@@ -118,7 +118,9 @@ def test_computing_rank_is_no_failure(runner, tmp_path):
 def test_10_minutes_without_an_mpi_call_are_no_failure(runner, tmp_path):
     job = start_running_job(runner, tmp_path, scenario="compute")
     time.sleep(600)
-    assert_job_completes(job, tmp_path)
+    assert_job_completes(
+        job, tmp_path, r"mpiexec: note: the job has waited \d+ s for rank 0 on node 0 .*, outside MPI; .*\n"
+    )
 
 
 def test_suspension_of_the_whole_job_is_no_failure(runner, tmp_path):
