@@ -121,3 +121,14 @@ That is about 12 s for the stall and 17 s for the transfer, far from the replay.
 These four changes have not yet run on real machines, so the 5 s are not shown.
 
 A program without idle time gains nothing from pacing. See `save-pipeline.md` for that.
+
+## Why a transfer went to full speed after 13 s
+
+In the second run at full size an image was confirmed after 33 s. The pacing cannot end by itself before 21 s, a third of its deadline. Only a request does that: `libra save`, `libra stop`, or a move that finds a save in progress.
+Two hosts became slow at that time and the job had spares, so **a move off them is the likely cause.** That is inferred from the code; no log of the request was kept.
+
+It stays. A host at half speed costs the job about 25 s in the 50 s until the deadline, and has no idle time, so it would do its share at full speed then anyway.
+
+The 6 s at the deadline on 32 machines fit the replay's rest of the busiest machine for a state that is sent whole. The deadline cannot be later, since that image was confirmed after 80 s.
+On 256 machines with 128 ranks each, the steps after the freeze were not visibly slower, but the step with the freeze took 10.8 s instead of 2.0 s. **So the first image's copy is what stands in the way of 5 s.**
+Those machines have 4 GiB for 830 MB of state, so nothing is allocated ahead: that needs five times the state to be spare, and ranks of at least 8 MiB.

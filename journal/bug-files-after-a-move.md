@@ -1,0 +1,28 @@
+# Files on a host that a node has left and returned to
+
+**Found by** the independent check, on hosts without a shared file system. All had one origin: the file journal and the carried files assumed that an attempt begins with a rollback on the host that wrote its files. A move begins one without.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A rank renames a file, the job moves, the rank writes the file, and a restart refuses: "something else has modified it" | The file was newer than the stamps of the attempt that had renamed it | An attempt also stamps those that it continues |
+| A node returns, and sees names that its rank has removed elsewhere. Status 0, wrong files | A section listed only what exists | It also lists removed names, and the new host sets its entries aside |
+| After a restart, `mv old new` gave `new/old` | The undoing of a move skipped the directories that it had created | They are set aside too |
+| A node returns, and a restart refuses: "something else has moved, removed or replaced it" | The move had replaced files of which that host had undo records | `replaced-G-NODE` voids those records, and the files come from the checkpoint |
+| A lost host gets its node back, with what the abandoned attempt wrote | It had missed the rollback | It rolls its own disks back before the files arrive |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| For the first bug, the last generation that wrote the inode | Built and dropped: `touch` writes no record, so three of eight variants still refused |
+| Delete a stale entry | The user may have put a file there since. It is renamed, like a replaced one |
+| Find stale entries by the checksums of written paths | The new host would have to search its disks |
+| Record a move's changes as an interval of the journal | The cleanest, since a rollback would then undo the move like any other change. But a spare has no root yet, and only the preloaded library can create one. Not built |
+
+Names that no section has had are limited to 1,024 per rank, since a model that uses a new temporary name in each step would otherwise grow its sections for ever.
+
+## Open
+
+A program with its own saves renames a saved file, its node leaves and returns, the file has changed meanwhile, and the job restarts before the next save. The rollback then refuses by name.
+The agent sees such a program's files only at a move, so it does not know that the checkpoint carries the old name. Voiding the records of every removed name would instead lose an input that the rank has removed.
+Expected to fail: `test_a_restart_undoes_the_rename_of_a_file_that_has_returned`.
