@@ -16,7 +16,7 @@ virtual nodes, with the same result.
 - `allctypes*` report only that `MPI_LB` and `MPI_UB` are missing. MPI-3 removed them, and the standard ABI has no values
   for them.
 - `attrlang*` and `fandcattr*` need window attributes. All four pass when they are linked with stand-ins for the window
-  calls, so their communicator and datatype parts pass.
+  calls, so their communicator and datatype parts pass. With Libra's windows, all four pass unchanged.
 
 ## Models and benchmarks
 
