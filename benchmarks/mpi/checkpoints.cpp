@@ -40,6 +40,12 @@ class State {
   std::span<double> get_words() const { return words_.get_words(); }
   const Payload& get_contents() const { return contents_; }
 
+  // Changes every word, since a save skips unchanged pages.
+  void write_contents(const Trial& trial, int step) {
+    contents_ = Payload({step, trial.get_seed(), true}, trial.get_rank());
+    contents_.write_words(get_words());
+  }
+
   static bool restore_checkpoint() {
     std::int64_t step = 0;
     int is_found = 0;
@@ -65,24 +71,28 @@ void run_steps_during(MPI_Request& request, const Trial& trial, const StepFuncti
 }
 
 // Each round of a full measurement has a plain copy and a blocking save too.
-void measure_saves(Trial& trial, const State& state, const StepFunction& run_step, bool is_full) {
+void measure_saves(Trial& trial, State& state, const StepFunction& run_step, bool is_full) {
   const double mean_us = trial.measure_mean_us(run_step);
   trial.record_metric("mean_us", mean_us);
   const Buffer source(is_full ? state.get_words().size() : 1);
-  state.get_contents().write_words(is_full ? source.get_words() : state.get_words());
+  state.get_contents().write_words(source.get_words());
   std::map<std::string, std::vector<double>> samples;
   std::vector<double> step_times_us;
   const auto measure = [&](const char* name, const auto& operation) { samples[name].push_back(measure_ms(operation)); };
   for (int index = 0; index < kSaveCount; ++index) {
     MPI_Request request = MPI_REQUEST_NULL;
     if (is_full) measure("memcpy_ms", [&] { std::ranges::copy(source.get_words(), state.get_words().begin()); });
+    state.write_contents(trial, 2 * index);
     measure("stall_ms", [&] { MPIX_Checkpoint_isave(2 * index, &request); });
     const auto first_step = std::ssize(step_times_us);
     measure("background_ms", [&] { run_steps_during(request, trial, run_step, step_times_us); });
     const double delay_us = std::accumulate(step_times_us.begin() + first_step, step_times_us.end(), 0.0,
                                             [&](double sum_us, double step_us) { return sum_us + step_us - mean_us; });
     samples["step_delay_ms"].push_back(delay_us / 1e3);
-    if (is_full) measure("save_ms", [&] { MPIX_Checkpoint_save(2 * index + 1); });
+    if (is_full) {
+      state.write_contents(trial, 2 * index + 1);
+      measure("save_ms", [&] { MPIX_Checkpoint_save(2 * index + 1); });
+    }
     std::ranges::fill(state.get_words(), 0.0);
     measure("restore_ms", State::restore_checkpoint);
     trial.add_errors(state.get_contents().count_mismatches(state.get_words()));
@@ -95,7 +105,7 @@ void measure_saves(Trial& trial, const State& state, const StepFunction& run_ste
 
 template <bool kIsFull>
 void run_checkpoint(Trial& trial) {
-  const State state(trial);
+  State state(trial);
   use_halo_step(trial, [&](const StepFunction& run_step) { measure_saves(trial, state, run_step, kIsFull); });
 }
 
