@@ -137,7 +137,8 @@ def test_job_continues_if_the_drained_hosts_vanish_before_the_next_image(job, di
     check_rank_files(job.directory / "work", job.read_stdout())
 
 
-def test_failure_without_the_drained_disks_ends_the_job_and_keeps_its_output(job, disk_faults):
+def test_failure_without_the_drained_disks_ends_the_job_and_keeps_its_output(job, disk_faults, monkeypatch):
+    monkeypatch.setenv("LIBRA_PHASE_LOG", str(job.directory / "phases"))
     start_drain_without_checkpoint_files(job, disk_faults, "--restart-timeout", 12)
     remove_drained_hosts(job)
     job.kill_rank_on(3)
@@ -147,6 +148,9 @@ def test_failure_without_the_drained_disks_ends_the_job_and_keeps_its_output(job
     for host in (3, 4, 5):
         result = job.jobs[host].wait()
         assert result.exit_status != 0 and "is missing ranks" in result.stderr, result.stderr
+    # The wait for the hosts does not repeat the phase. Any node of an attempt may be its coordinator.
+    phases = (job.directory / "phases").read_text()
+    assert 0 < phases.count("all_ended") <= phases.count("planned")
     for host in range(3):
         job.get_disk_path(host + 3).rename(job.get_disk_path(host))
     assert job.read_stdout().count("started\n") == 1
