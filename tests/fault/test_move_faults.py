@@ -190,6 +190,27 @@ def test_command_during_a_move_is_served_after_it(job, disk_faults, command):
     assert [job.jobs[host].process.wait(60) for host in (0, 2)] == [0 if command == "save" else 75] * 2
 
 
+@pytest.mark.parametrize(
+    ("call", "pattern"), [("open", "disk1/*/checkpoint-1-1/*"), ("write", "disk2/*/incoming-*")], ids=["offer", "files"]
+)
+def test_preparation_that_does_not_advance_is_left_to_the_pause(job, disk_faults, call, pattern):
+    """The fault stands for ranks that leave the transfer no processor time. It stops the offer or the files."""
+    job_id = job.start_model(2, 1, "large", options=("--checkpoint-redundancy", 0, "--failure-timeout", 3600))
+    assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0
+    disk_faults.hang_calls(call, pattern)
+    drain = start_drain(job.runner, job_id, "node-1")
+    wait_until(lambda: "final" in [value for _, value in job.events.list_events("capture")], "the handover")
+    assert not job.events.list_events("transfer")
+    disk_faults.clear_rules()
+    assert drain.wait().exit_status == 0 and job.jobs[1].process.wait(60) == 75
+    assert "restarting" not in job.read_stderr()
+    job.erase_disk(1)
+    job.kill_rank_on(0)
+    job.wait_for_output("resuming from image")
+    job.finish([0, 2])
+    check_rank_files(job.directory / "work", job.read_stdout())
+
+
 def test_drain_continues_after_a_restart(job, disk_faults):
     job_id = job.start_model(3, 1)
     assert job.runner.run_command(get_tool_path("libra"), "save", job_id).exit_status == 0

@@ -112,6 +112,8 @@ def test_fault_during_a_move(runner, tmp_path, key_file, agent_events, fault, vi
     assert job.read_stdout().count("started\n") == 1
     if "restarting" not in job.read_stderr():
         check_no_step_repeats(job.read_stdout(), job.read_stderr())
+    elif fault == "kill_rank":
+        assert set(re.findall(r"ranks? (\S+) failed", job.jobs[3].read_stderr())) == {str(host)}
     else:
         node = 1 if victim == "new_host" else host
         named_nodes = re.findall(r"rank \d failed: .*?node (\d) \(", job.jobs[3].read_stderr())

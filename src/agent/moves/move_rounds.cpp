@@ -15,6 +15,11 @@ constexpr Duration kMinScanInterval = std::chrono::seconds(1);
 constexpr Duration kMaxScanInterval = std::chrono::seconds(4);
 constexpr Duration kMaxDrainScanInterval = std::chrono::seconds(3);
 constexpr Duration kScanPollInterval = std::chrono::milliseconds(200);
+// Beside 128 busy ranks on one core, a transfer gets 3% of it (journal/interrupted-moves.md).
+constexpr Duration kMaxPreparationTime = std::chrono::seconds(20);
+constexpr Duration kMaxDrainPreparationTime = std::chrono::seconds(4);
+// For a transfer that is in progress then, and fast enough.
+constexpr Duration kPreparationExtension = std::chrono::seconds(10);
 // Shares of the ranks' pages. Above the first, sending the others ahead delays the move for longer than it saves.
 constexpr double kMaxChangingShare = 0.7;
 constexpr double kMaxUnreachedShare = 0.1;
@@ -87,6 +92,9 @@ void MoveRounds::freeze_node(ImageRequest) {
     dependencies_.service.get_pause_meter().start_pause();
     context_.processes.hold_partial_lines(!do_ranks_stay());
     dependencies_.defer_user_signals(true);
+  } else {
+    preparation_timer_.start_after(step_.move.drained_incarnations.empty() ? kMaxPreparationTime
+                                                                           : kMaxDrainPreparationTime);
   }
   if (!step_.is_handover && is_prepared_) return run_guarded([this] { send_nodes(pass_ = TransferPass::kScan, {}); });
   start_capture(step_.is_handover ? TransferPass::kFinal : TransferPass::kScan);
@@ -153,6 +161,10 @@ void MoveRounds::handle_capture(TransferPass pass, CapturedImage image) {
   }
   dependencies_.on_stall(Clock::now() - capture_time_);
   dependencies_.images.end_move_capture();
+  if (pass == TransferPass::kScan && preparation_deadline_) {
+    open_task_count_ = 1;
+    return finish_task();
+  }
   std::uint64_t byte_count = 0;
   for (const ProcessImageFile& process : image.processes) byte_count += process.byte_count;
   if (pass == TransferPass::kScan) plan_ahead_pass(byte_count);
@@ -178,6 +190,23 @@ void MoveRounds::start_ahead_pass_after_step() {
   if (unreached_share > kMaxUnreachedShare && Clock::now() < capture_time_ + kMaxScanInterval)
     return ahead_timer_.start_after(kScanPollInterval);
   start_capture(TransferPass::kAhead);
+}
+
+// In the handover the ranks are frozen, so the transfers have their cores. A capture or a wait between two passes ends
+// by itself within seconds.
+void MoveRounds::shorten_preparation() {
+  if (!preparation_deadline_) preparation_deadline_ = Clock::now() + kPreparationExtension;
+  preparation_timer_.start_after(kScanPollInterval);
+  should_send_ahead_ = false;
+  for (auto& [incarnation, route] : routes_) {
+    if (!route.sending || (pass_ == TransferPass::kAhead && Clock::now() < *preparation_deadline_)) continue;
+    route.sending->skip_pages();
+    if (pass_ == TransferPass::kAhead || route.sending->can_send_files_until(*preparation_deadline_)) continue;
+    EventLog().record_event("cancelled_transfer", get_pass_name(pass_));
+    route.histories = std::make_shared<PageHistories>();
+    route.sending.reset();
+    return finish_task();  // It may start the handover, whose transfers must not be shortened.
+  }
 }
 
 void MoveRounds::hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs) {
@@ -250,6 +279,7 @@ void MoveRounds::handle_transfer_end(Route& route, const std::string& error_text
 void MoveRounds::finish_task() {
   if (--open_task_count_ > 0) return;
   if (std::exchange(should_send_ahead_, false)) return ahead_timer_.start_at(capture_time_ + kMinScanInterval);
+  preparation_timer_.cancel();
   is_prepared_ = true;
   has_handed_over_ = pass_ == TransferPass::kFinal;
   protocol_.cast_vote(std::nullopt);
@@ -270,6 +300,8 @@ void MoveRounds::end_step() {
   has_handed_over_ = should_send_ahead_ = false;
   freeze_timer_.cancel();
   ahead_timer_.cancel();
+  preparation_timer_.cancel();
+  preparation_deadline_.reset();
   for (auto& [incarnation, route] : routes_) {
     if (route.sending) route.histories = std::make_shared<PageHistories>();
     route.sending.reset();

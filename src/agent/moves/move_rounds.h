@@ -1,7 +1,7 @@
 // One node's part in the two rounds of a move, which travel over the tree of a FreezeProtocol.
 //
 //   1. Preparation: the ranks run. Each host that gives up nodes sends their new hosts its files of the last
-//      checkpoint, and the pages that do not seem to change.
+//      checkpoint, and the pages that do not seem to change. What takes too long is left to the handover.
 //   2. Handover: every node freezes and syncs its output. A host that gives up or takes nodes copies its own, and the
 //      same hosts send the rest. A node votes
 //      once its images are where the next attempt needs them.
@@ -75,6 +75,7 @@ class MoveRounds final : private FreezeHost {
   void handle_capture(TransferPass pass, CapturedImage image);
   void plan_ahead_pass(std::uint64_t byte_count);
   void start_ahead_pass_after_step();
+  void shorten_preparation();
   void hand_over(CapturedImage image, std::vector<CapturedOutput> captured_outputs);
   void send_nodes(TransferPass pass, const MovedNodes& nodes);
   void handle_transfer_end(Route& route, const std::string& error_text, bool is_remote);
@@ -97,6 +98,7 @@ class MoveRounds final : private FreezeHost {
   TimePoint capture_time_;
   bool is_prepared_ = false;  // a repeated preparation sends only the files of a newer checkpoint
   bool should_send_ahead_ = false;
+  std::optional<TimePoint> preparation_deadline_;  // for its transfers, once it is overdue
   PageSampler page_sampler_{context_.loop, context_.segments};
   std::optional<double> changing_share_;  // of the ranks' pages, at the scan
   std::optional<PageSample> scan_sample_;
@@ -107,6 +109,7 @@ class MoveRounds final : private FreezeHost {
   LinkSet links_;
   Timer freeze_timer_;
   Timer ahead_timer_;
+  Timer preparation_timer_{context_.loop, [this] { shorten_preparation(); }};
   std::optional<MoveLeader> leader_;  // on node 0
 };
 

@@ -35,6 +35,14 @@ MoveTransfers::Sending::Sending(MoveTransfers& transfers, Shipment shipment)
   sender_ = transfers.threads_.create_object<TransferSender>(0, std::move(options));
 }
 
+bool MoveTransfers::Sending::can_send_files_until(TimePoint deadline) const {
+  const TimePoint now = Clock::now();
+  if (!progress_->has_reply || now >= deadline) return false;
+  const double time_ratio = convert_to_seconds(deadline - start_time_) / convert_to_seconds(now - start_time_);
+  return progress_->has_omitted_files || static_cast<double>(progress_->sent_byte_count) * time_ratio >=
+                                             static_cast<double>(progress_->file_byte_count);
+}
+
 void MoveTransfers::Sending::send_invitation() {
   if (invitation_.is_final) invitation_.frozen_s = convert_to_seconds(transfers_.pause_meter_.get_elapsed_time());
   transfers_.send_notice_(receiver_, invitation_);

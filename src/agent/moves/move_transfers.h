@@ -32,6 +32,10 @@ class MoveTransfers {
     Sending(MoveTransfers& transfers, Shipment shipment);
 
     const TransferProgress& get_progress() const { return *progress_; }
+    // Not for the final pass, which then sends the remaining pages.
+    void skip_pages() { progress_->should_skip_pages = true; }
+    // Whether the files will have been sent or omitted by then, at the rate so far.
+    bool can_send_files_until(TimePoint deadline) const;
 
    private:
     void send_invitation();
@@ -41,6 +45,7 @@ class MoveTransfers {
     Member receiver_;
     TransferInvitation invitation_;
     Duration stall_timeout_;
+    TimePoint start_time_ = Clock::now();
     std::shared_ptr<decltype(TransferSender::Options::on_finished)> on_finished_;
     std::shared_ptr<TransferProgress> progress_ = std::make_shared<TransferProgress>();
     std::uint64_t refusal_count_ = transfers_.refusal_counts_[resolve_address(receiver_.address)];

@@ -47,6 +47,13 @@ void ChunkQueue::omit_files_if_slow() {
   has_omitted_files_ = true;
 }
 
+void ChunkQueue::drop_remaining_pages() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(next_chunks_, [this](const FileRange& chunk) {
+    return sources_[chunk.file_index].description.kind == TransferFileKind::kProcess;
+  });
+}
+
 // The first few files take turns, because the kernel serializes the writes to one file.
 std::optional<FileRange> ChunkQueue::take_chunk() {
   const std::lock_guard lock(mutex_);
@@ -85,6 +92,7 @@ void SenderLane::handle_message(ByteView message) {
 
 void SenderLane::send_next_chunk() {
   if (unconfirmed_byte_count_ >= kWindowSize) return;
+  if (options_.progress->should_skip_pages) options_.chunks->drop_remaining_pages();
   const std::optional<FileRange> chunk = options_.chunks->take_chunk();
   if (options_.chunks->has_omitted_files()) options_.progress->has_omitted_files = true;
   if (!chunk) return unconfirmed_byte_count_ == 0 ? std::exchange(options_.on_finished, nullptr)("", false) : void();

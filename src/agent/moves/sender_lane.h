@@ -19,6 +19,8 @@ struct TransferProgress {
   std::atomic<std::uint64_t> compressed_byte_count = 0;
   std::atomic<std::int64_t> processor_time_ns = 0;  // of the lanes, with most of their writes to the sockets
   std::atomic<bool> has_omitted_files = false;
+  std::atomic<std::uint64_t> file_byte_count = 0;  // to send besides the pages; valid with has_reply
+  std::atomic<bool> should_skip_pages = false;     // set by the control thread, before the final pass
 };
 
 struct TransferSource {
@@ -35,6 +37,8 @@ class ChunkQueue {
 
   const std::vector<TransferSource>& get_sources() const { return sources_; }
   std::optional<FileRange> take_chunk();
+  // The final pass sends those.
+  void drop_remaining_pages();
   // Whether it has given up optional files, because they would take too long.
   bool has_omitted_files() const { return has_omitted_files_; }
 

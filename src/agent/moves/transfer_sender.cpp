@@ -98,17 +98,18 @@ void TransferSender::handle_message(ByteView message) {
 }
 
 void TransferSender::apply_reply(const TransferReply& reply) {
-  options_.progress->has_reply = true;
   for (int index = 0; index < std::ssize(sources_); ++index) {
     TransferFile& file = sources_[index].description;
     const bool is_present = reply.present_files.contains(index);
     if (file.kind != TransferFileKind::kProcess && is_present) file.byte_count = 0;
+    if (file.kind != TransferFileKind::kProcess) options_.progress->file_byte_count += file.byte_count;
     if (file.kind != TransferFileKind::kProcess || !options_.histories) continue;
     std::shared_ptr<PageHistory>& history = (*options_.histories)[file.rank];
     if (!history || (options_.pass == TransferPass::kFinal && !is_present)) history = std::make_shared<PageHistory>();
     sources_[index].history = history;
     if (options_.pass != TransferPass::kFinal) changing_histories_.emplace_back(history)->start_pass(file.byte_count);
   }
+  options_.progress->has_reply = true;
 }
 
 void TransferSender::start_lanes() {
