@@ -2,7 +2,8 @@
 
 Never regenerate a fixture: it stands for what users already have. The three programs are the same in all releases.
 For each of them a tar file has the --checkpoint-dir of one job and the --archive-dir of another, both finished and with
-4 ranks on 4 nodes. format_5 also has two saves of one state by checkpoint_client, the second with a base layer.
+4 ranks on 4 nodes. format_5 also has two saves of one state by checkpoint_client, with an input file in their output
+sections, and the second with a base layer.
 """
 
 import shutil
