@@ -16,7 +16,8 @@ was 200 to 1,300. `./model` was a C program without checkpoint calls that writes
 | `porting`, `checkpoints`, `archive`, `images`, `failures`, `report`, `coastal-model` | all examples | passed |
 | `rehearsal` | the build, both runs, `digests.py` | passed, in 10 and 16 minutes |
 | `benchmarks`, `scale`, `datatypes`, `process-images`, `performance` | `make benchmark` with the three peers installed, one suite on 4 ranks; each benchmark program | passed; the load made the figures void |
-| `architecture`, `wire-format`, `testing`, `known-issues` | the simulations, `make ctest`, single tests, the RoCE guest | passed |
+| `architecture`, `wire-format`, `testing`, `known-issues` | the simulations, `make ctest` with a filter, single tests, the RoCE guest; at 81f6f98f `make pytest PYTEST_OPTIONS='-k deadlock'` | passed |
+| `slow-machines` | `run_scenario.py` with `slow-host`, as root | passed |
 
 Not run here: `make test` and `.ci/run` (`ci-time.md`), the commands of `audit.md` (`audit.md`), the whole of `tests/fault` over libfabric (`fabric.md`), the other benchmark suites,
 and the command for a real RDMA device. PBS, LSF and SGE are not installed.
@@ -37,6 +38,7 @@ and the command for a real RDMA device. PBS, LSF and SGE are not installed.
 | In the dense rehearsal `libra stop` took 67 s, of which it waited 55 s for the preceding image | left; the load was 1,100 and two hosts were slowed, and the cause is not established |
 
 A cold `make demo` took 130 s with the installation of missing packages, and 103 and 93 s without, on 32 idle EPYC cores (b7f33a2d, no compiler cache).
+The corrected demo passed five times in a row at 81f6f98f, but only on the loaded machine; its repetition was forced with a run of 10 steps.
 
 **Host files.** Two samples (`slots=` with a comment, and `name:count`) were each written in 11 forms, as editors and Windows save them. Ten gave the same placement, and the empty file is refused by name.
 
