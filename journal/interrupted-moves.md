@@ -33,6 +33,20 @@ Wrong belief: that the existing test held the gap open. Its disk fault matched n
 
 Where the files can be rebuilt, that happens in the pause: 6 s for 3.6 GB. Doing it after the release needs a further phase of the recovery, and was not built.
 
+## A preparation without a core
+
+On one-core hosts with 128 ranks, the host that a job waits for has all ranks runnable, and its transfer thread got 5.5 s of processor time in 205 s. A move prepared for over 220 s with images paused,
+and a drain for 21 s of its notice of 30 s. Frozen ranks leave the thread the core, so each old host now limits its preparation.
+
+| At the limit | Action | Reason |
+|---|---|---|
+| the scan's copy is in progress | it sends nothing afterwards | |
+| the files will be complete or omitted within 10 s | the transfer drops its remaining pages, and ends normally | A cancelled transfer loses the files that it has sent |
+| they will not, or the offer has no reply | the transfer is cancelled, and the final pass has the files | That pass measures the rate again, with the whole core, so a host that is only starved keeps the redundancy if it can |
+| pages are being sent ahead | it stops after 10 s more | |
+
+`test_preparation_that_does_not_advance_is_left_to_the_pause` stops the transfer by a disk fault. No test starves it of the processor.
+
 ## The simulation
 
 - Half of the drained hosts whose disks are needed lose them when the ranks start.

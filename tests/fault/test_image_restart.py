@@ -169,7 +169,9 @@ def test_faults_during_saves_and_restores_cost_only_time(image_job):
         image_job.kill_rank(count)
         new_pids = wait_until(lambda: {rank.pid for rank in job.list_ranks().values()} - old_pids, "a restorer")  # noqa: B023
         os.kill(min(new_pids), signal.SIGKILL)
-        image_job.wait_for_restore(count + 1)
+        # Node 0 prints no resume if another node's restorer has been killed before its own recovery ended.
+        job.wait_for_output(f"(restart {count + 1})\nmpiexec: resuming from image")
+        image_job.wait_for_images(2)
     assert_started_once(image_job.finish())
 
 
