@@ -86,7 +86,8 @@ reduction would save one, but a rank could then overtake another's earlier indep
 
 ## Outside tests
 
-These ran on the code with [staged writes](staged-collective-writes.md), from Debian's source packages and mpi4py's repository. The runs with direct links preceded the last change, which moved an aggregator's last window to the I/O thread and shortened the batches.
+These ran on the code with [staged writes](staged-collective-writes.md), from Debian's source packages and mpi4py's repository. All ran again on the finished write path, on one node and on two to four with direct links, with the same results;
+the runs through the agents were not repeated.
 
 | Suite | Layouts | Result |
 |---|---|---|
@@ -99,12 +100,13 @@ These ran on the code with [staged writes](staged-collective-writes.md), from De
 
 Exclusions:
 
-- `tst_fileview`: two of its checks expect an error for decreasing displacements in a read-only view. Libra reads such a view correctly.
+- `tst_fileview`: two of its checks expect an error for decreasing displacements in a read-only view. Libra reads such a view correctly. It passes under MPICH 5.0.2.
 - `fstype_prefix` (not rerun) expects an error for the prefix of a driver that ROMIO was built without.
 - `c2f2ciof90` does not compile: its C part uses an undeclared variable.
 - Not run from ROMIO: `syshints` (its system hints file), `large_array`, `large_file`, `perf` and `coll_perf`.
-- `t_cache_image` did not end within 120 s. HDF5 removes it from its own test list, and the cause was not examined.
+- `t_cache_image` did not end within 120 s. HDF5 removes it from its own test list, and under MPICH 5.0.2 it does not end within 60 s either. Rank 0 stays outside MPI, constructing the test files.
 - `t_pflush1` exits without `MPI_Finalize` on purpose, so a slower rank's `MPI_File_close` can get the failure error. `t_pflush2` accepts its files.
+- mpi4py: the six tests of `TestErrhandlerSession`, since Libra has no sessions.
 - Not run from HDF5: `t_bigio`, `t_2Gio` and the subfiling tests.
 
 They changed three things. `MPI_File_open` synchronizes before rank 0 creates the file, since `creat_excl` deletes it on all ranks just before.

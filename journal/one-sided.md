@@ -60,7 +60,7 @@ The gain for 64 puts is uncertain: on a loaded machine both versions ranged from
 **Requests for progress.** The origin decides, since only it knows that it waits for a passive target; a wake-up for each command would cost a halo of fences one in each step.
 The request to another node goes through the agents, because nothing reads a computing rank's direct links for up to 200 ms. It carries no data, so it needs no order and may be lost.
 
-**What stands in the way** of 1.2 times the best peer, in 9 of 66 cases:
+**What stood in the way** of 1.2 times the best peer, in 9 of 66 cases:
 
 | Case | Ratio | Measurement |
 |---|---|---|
@@ -71,6 +71,19 @@ The request to another node goes through the agents, because nothing reads a com
 | a lock that 15 ranks contend for | 1.26 | 1.2 µs per hand-over against 0.95; not analysed further |
 | allocating and freeing a window on 16 ranks | 1.24 | 416 against 335 µs; a created window takes 12, so it is the mapping and its pages |
 
+### A second machine
+
+The same window code, with later changes to the message path, on another idle machine of that type. `docs/windows.md` has these medians of three runs. Six of 66 cases are over 1.2.
+The others of the nine came to 0.98 to 1.18, partly because the peers were slower here, so they are near the limit and not fixed. Eight further cases exceeded 1.2 in single runs.
+
+| Case | Libra, peer | Ratio | Measurement |
+|---|---|---|---|
+| fences over TCP on 16 ranks, 8 B and 32 KiB | 482, 175; 519, 206 | 2.8, 2.5 | an epoch has two barriers. Open MPI's barrier takes 66 to 98 µs and its epoch 174 to 243; Libra's barrier took 185 to 215, above. In it each node sends to 15 others, which saves hops on [a real network](network-path.md), and costs a loopback send each here |
+| post and start with 32 KiB over TCP | 85, 60 | 1.4 | the 32 KiB add 52 µs to the epoch of 8 B, and 21 to Open MPI's. A profile on shared cores showed only waits, so the copy and the checksum named above are not confirmed |
+| 64 puts of 4 KiB, created | 30, 21 | 1.4 | one put of the same 256 KiB takes 14 to 22 µs, and the 64 take 29 to 46: 0.25 to 0.37 µs for each packet. On a third machine the best peer took 34 to 73, so the ratio is not stable |
+| lock, add, unlock | 0.058, 0.043 | 1.4 | 15 ns. In the profile the lock and the unlock have 41% of the samples, the accumulation with its kernel 25%, and its spin lock 10%; no function has over 17% |
+| a first direct get after 2 ms of computation | 1.6, 1.2 | 1.3 | a mean of ten calls with cold caches: Libra's runs range from 0.9 to 5.6 µs, and the best peer's from 0.9 to 5.0 |
+
 ## Outside tests
 
 | Suite | Layouts | Result |
@@ -80,6 +93,9 @@ The request to another node goes through the agents, because nothing reads a com
 
 Exclusions: `aintf` declares `MPI_Aint_add` again, which Libra's `mpif.h` declares. One case of `epochtest` exceeded this run's 100 s; alone it passes on both layouts, in 209 and 128 s on loaded cores, within its own limit of 300.
 `aint` and `aint_collattach` were not yet built for the run with direct links.
+
+A second run, with all cases built, passed 420 on one node and 418 with direct links, on 4 cores at a load average of 900. `aintf` and that case of `epochtest` were the same exclusions.
+With direct links `rma_contig` and `atomic_rmw_gacc` also exceeded the 100 s; alone they passed in 15 and 22 s.
 
 Not run: the GPU list and the removed C++ bindings.
 
