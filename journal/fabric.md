@@ -61,9 +61,9 @@ One run of 1,118 tests with `LIBRA_FABRIC=tcp LIBRA_NETWORK=direct`, eight at a 
 | 1 with 24 ranks under 256 descriptors | the agent's budget was wrong without a fabric too; see below | passes |
 | 1 verdict that named one absent rank of two | probably a report whose probes were not blocked: it was neither in the wait graph nor among the active ones. A scripted report shows that gap; the failure itself did not recur | that rank is named |
 | 1 error of pytest's | `signal.signal` in a worker's second thread | the test needs no handler |
-| 1 recovery of 5.02 s against 5 | not found. The load was 400, and a restarted rank's `MPI_Init` waits for the provider | unchanged |
+| 1 recovery of 5.02 s against 5 | not found. The load was 400, and the provider delays each start: a job of one step takes 830 to 880 ms with it, and 63 to 79 ms without | unchanged |
 
-A second run, of 958 tests before it was stopped, found one more cause, twice: "descriptor 33 is a socket", after which the rank could never be saved or moved again. The `tcp` provider
+A second run, of 958 tests before it was stopped, found one more cause, twice: "descriptor N is a socket", after which the rank could never be saved or moved again. The `tcp` provider
 does not close a socket that it has accepted if the handshake is incomplete. 34 saves at the moment of the first fabric packet did not reproduce it. Two endpoints in one process that
 are closed after a few random polls did: 172 leaks in 1,927 rounds, all of them accepted sockets. With `AcceptedSocketCloser` there are none in 1,577. The trial cannot see
 such a leak, since it has no peer.
@@ -98,6 +98,8 @@ the trial has no peer. Both providers that have run had a bug exactly there: a c
 | `ulimit -v` of 200 MB | works |
 | `ulimit -n` of 12 to 36 in the ranks | the right checksum. At 12, 24 and 28 the model then returned 1; at the latter two the provider had taken the descriptor for its last `dup` |
 | an image under `ulimit -n 30` | failed: the reopened provider could not connect to itself, and the freeze waited 10 s for that check. A freeze now cancels it |
+| an image over `tcp`, resumed with `net`, with another version of libfabric, without the library, and on one host | it continues and saves again |
+| the same with `--fabric none` | it continued, but with the warning that this option should hide. Fixed |
 
 ## Cost
 
