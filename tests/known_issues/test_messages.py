@@ -1,10 +1,13 @@
 """Open bugs of the message path."""
 
+import os
+
 import pytest
 
 from support.fabric import needs_libfabric
-from support.known_issues import mark_timing_dependent_bug
+from support.known_issues import mark_timing_dependent_bug, require_setup
 from support.paths import get_program_path, is_sanitized_build
+from support.toolchain import run_checked
 from support.waiting import wait_until
 
 
@@ -51,3 +54,17 @@ def test_a_corrupted_header_of_the_provider_costs_only_time(runner):
     if "wrong message" in result.stderr:
         pytest.fail(result.stderr)
     assert result.exit_status == 0
+
+
+@needs_libfabric
+@pytest.mark.skipif(is_sanitized_build(), reason="the sanitizer must be the first library")
+@mark_open_bug("MPI_Init waits for the provider without checking for a failure")
+def test_a_rank_that_opens_the_provider_gets_the_error_of_a_peer(runner, tmp_path):
+    source_path, library_path = tmp_path / "library.c", tmp_path / "library.so"
+    source_path.write_text("#include <unistd.h>\nint accept() { sleep(30); return -1; }\n")
+    with require_setup():
+        run_checked(runner, "cc", "-shared", "-fPIC", "-o", library_path, source_path)
+    options = ("-n", 2, "--virtual-nodes", 2, "--network", "direct", "--fabric", "tcp", "--grace-period", 2)
+    program = (get_program_path("slow_exit"), "abort_before_init", min(os.sched_getaffinity(0)))
+    result = runner.run_mpiexec(*options, "-x", f"LD_PRELOAD={library_path}", *program, cwd=tmp_path)
+    assert "error on 0" in result.stdout
