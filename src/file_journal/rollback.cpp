@@ -98,7 +98,7 @@ void Rollback::check_history_is_reachable() const {
 void Rollback::locate_moved_files() {
   std::map<std::uint64_t, std::string> present_paths;
   for (const auto& [path, original] : plan_.entries) {
-    if (const auto status = find_entry_status(path); status && S_ISREG(status->st_mode))
+    if (const auto status = find_entry_status(path); status && S_ISREG(status->st_mode) && !original.is_from_move)
       present_paths[status->st_ino] = path;
   }
   for (const auto& [inode, path] : original_paths_) {

@@ -84,6 +84,7 @@ class PlanReader {
   }
 
   UndoPlan finish_plan() {
+    add_entries_of_moves();
     std::erase_if(plan_.contents, [](const auto& entry) { return entry.second.header.kind == RecordKind::kCreation; });
     for (auto& [inode, contents] : plan_.contents) {
       auto& saved_bytes = contents.saved_bytes;
@@ -100,6 +101,18 @@ class PlanReader {
     }, second{};
     return ::stat(first_path.c_str(), &first) == 0 && ::stat(second_path.c_str(), &second) == 0 &&
            first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+  }
+
+  // Otherwise the directory would not be empty, and would stay.
+  void add_entries_of_moves() {
+    for (const auto& [path, generation] : replacement_generations_) {
+      for (std::string parent = get_parent_path(path); parent != "/"; parent = get_parent_path(parent)) {
+        const auto entry = plan_.entries.find(parent);
+        if (entry == plan_.entries.end() || entry->second.header.mode != 0) continue;
+        plan_.entries[path] = {.header = {.kind = RecordKind::kPath}, .is_from_move = true};
+        break;
+      }
+    }
   }
 
   bool is_replaced(const std::string& path) const {

@@ -24,6 +24,7 @@ struct OriginalEntry {
   Interval first_interval;
   std::string kept_path;  // the hard link to a file that was removed
   ChangeOrigin origin;
+  bool is_from_move = false;  // it has no record, but a move has put it into a directory that the job has created
 };
 
 struct SavedBytes {

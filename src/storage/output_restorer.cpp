@@ -104,6 +104,7 @@ bool write_entry(const std::string& path, const FileEntry& entry, const SectionR
     const std::string kept_path = find_unused_path(path + ".replaced");
     disk.rename_file(path, kept_path);
     changes.displaced_paths.try_emplace(path);
+    changes.kept_paths.insert(kept_path);
     messages.push_back(
         format_text("warning: {} differs from the file in the checkpoint, and is now {}", path, kept_path));
   }
@@ -223,6 +224,7 @@ void OutputRestorer::set_aside_stale_entries(MoveChanges& changes, std::vector<s
         continue;
       }
       changes.displaced_paths[path] = removed_path.was_saved ? "" : kept_path;
+      changes.kept_paths.insert(kept_path);
       PosixDisk().sync_directory(std::filesystem::path(path).parent_path());
       messages.push_back(format_text("warning: rank {} has removed {} on {}, so the entry on this host is now {}", rank,
                                      path, section.record.host.name, kept_path));

@@ -15,6 +15,7 @@ struct MoveChanges {
   // The paths whose entries were renamed or are gone, each with the new path if a restart must rename it back, or an
   // empty one.
   std::map<std::string, std::string> displaced_paths;
+  std::set<std::string> kept_paths;  // the new paths of all those entries
 };
 
 class OutputRestorer {

@@ -420,3 +420,13 @@ def test_host_that_has_missed_a_rollback_undoes_its_files_before_its_node_return
     gate_paths[1].touch()
     job.wait_for_success([0, 1])
     assert read_tree(job.directory / "host1") == {"log": "1\n", "new": ""}
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_restart_removes_a_directory_whose_files_have_left_their_host_and_returned(job):
+    creation = "1:mkdir out out/sub && for name in equal changed removed sub/changed; do echo 1 > out/$name; done"
+    change = "echo 2 | tee -a out/changed out/added >> out/sub/changed && rm out/removed && touch new"
+    move_there_and_back(job, ["save", creation], change, ["1:test $LIBRA_RESTART_COUNT != 0 || rm out/added", "crash"])
+    job.wait_for_success([0, 1])
+    expected_files = {"equal": "1\n", "changed": "1\n2\n", "added": "2\n", "sub/changed": "1\n2\n"}
+    assert read_tree(job.directory / "host1" / "out") == expected_files

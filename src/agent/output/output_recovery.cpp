@@ -141,6 +141,7 @@ void OutputRecovery::write_files(OutputRecoveryResult& result) {
     std::ranges::move(restorer_.restore_files(is_move_ ? &changes : nullptr), std::back_inserter(result.messages));
   });
   result.replaced_paths = changes.written_paths;
+  result.replaced_paths.merge(changes.kept_paths);
   for (const auto& [path, kept_path] : changes.displaced_paths) result.replaced_paths.insert(path);
   storage::record_moved_files(disk_, node_.get_options(), store.get_attempt(), changes);
   if (failure) failure->rethrow();
