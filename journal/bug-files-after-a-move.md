@@ -9,6 +9,7 @@
 | After a restart, `mv old new` gave `new/old` | The undoing of a move skipped the directories that it had created | They are set aside too |
 | A node returns, and a restart refuses: "something else has moved, removed or replaced it" | The move had replaced files of which that host had undo records | `replaced-G-NODE` voids those records, and the files come from the checkpoint |
 | A lost host gets its node back, with what the abandoned attempt wrote | It had missed the rollback | It rolls its own disks back before the files arrive |
+| After a node's return and a restart, `mkdir` fails with `EEXIST` | The directory held files and `NAME.replaced-N` of the move, so the rollback took them for the user's and kept it | The rollback removes what a move has put into a directory that the job created |
 
 ## Options
 

@@ -58,6 +58,16 @@ Single runs on four shared cores:
 | 5 nodes of 840 MB and one spare; a second loss 12 s after the first | 40.1 s after the second | The shards were rebuilt at 15.0 s. Both losses were in the only group of the code, so the ranks waited 23 s for the repair |
 | 2 nodes of 128 ranks and 6.4 GB, and a spare | 55.3 s | One thread fetched until 30.5 s, at 0.26 GB/s. The repair took 20 s, since two nodes tolerate one loss, and the restore 4.2 s |
 
+## Dense nodes
+
+A profile of a loss among 4 nodes of 3.2 GB, in memory and on a heavily loaded machine: the spare's storage thread used about 1.5 ns per fetched byte, and never more than 40% of a core. Writes were its largest part, then
+the sockets, the checksums and the decompression. At that rate one thread fetches 6.6 GB in about 10 s, which is the time between the suspicion and the end of the lease. So the 0.26 GB/s above were probably the
+machine's load and its one disk, and the fetch stays on one thread.
+
+On 10 real machines of eight cores with 128 ranks of 26 MB, a loss 20 s after a drain took 59 s: 10 for the verdict, 9 for the fetch, 36 for a repair before the ranks' start, and 3 for the rollback.
+The ranks wait for a repair only if the checkpoint tolerates no further loss, and that repair ran on one thread. **It now uses the lanes of a save.** Its gain was not measured. For a save in memory they gave four times the speed,
+but a move on those machines was hardly faster than the repair, 115 against about 100 MB/s, so their links may be the limit.
+
 ## Not done
 
 - The fetch runs on one thread. Dense nodes need one per set of fragments, as a save has.

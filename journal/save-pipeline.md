@@ -68,3 +68,6 @@ Two nodes of 128 ranks and 6.6 GB, in memory, confirmed their first save after 1
 
 **Short steps are slower during the save than before, and the job loses a third as much.** Ranks that use every core lose what the save takes from any one of them. A ratio of 1.2 would need a save that runs a sixth
 of the time. That loses at least the same seconds, and with many nodes far more, unless all pause at the same moments. So the lost seconds are the measure, and their limit is the save's processor time over the cores: 0.2 s here.
+
+The ratio of 25 to 32 follows from the thread count. The benchmark's saves come back to back, so their deadline is short, and after it 4 nodes run 8 lanes each on the 32 cores of the ranks. A limit on the lanes would bring
+back the ratio of 8 to 11 of one thread, together with three times the lost seconds. It was left as it is.
