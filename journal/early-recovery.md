@@ -66,7 +66,7 @@ machine's load and its one disk, and the fetch stays on one thread.
 
 On 10 real machines of eight cores with 128 ranks of 26 MB, a loss 20 s after a drain took 59 s: 10 for the verdict, 9 for the fetch, 36 for a repair before the ranks' start, and 3 for the rollback.
 The ranks wait for a repair only if the checkpoint tolerates no further loss, and that repair ran on one thread. **It now uses the lanes of a save.** Its gain was not measured. For a save in memory they gave four times the speed,
-but a move on those machines was hardly faster than the repair, 115 against about 100 MB/s, so their links may be the limit.
+but **on those machines the link is what stands in the way:** plain TCP gives 119 MB/s there, and the repair sent about 100 MB/s. The lanes can gain only on a faster network.
 
 ## Not done
 
