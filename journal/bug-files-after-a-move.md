@@ -10,6 +10,9 @@
 | A node returns, and a restart refuses: "something else has moved, removed or replaced it" | The move had replaced files of which that host had undo records | `replaced-G-NODE` voids those records, and the files come from the checkpoint |
 | A lost host gets its node back, with what the abandoned attempt wrote | It had missed the rollback | It rolls its own disks back before the files arrive |
 | After a node's return and a restart, `mkdir` fails with `EEXIST` | The directory held files and `NAME.replaced-N` of the move, so the rollback took them for the user's and kept it | The rollback removes what a move has put into a directory that the job created |
+| The same as the fifth, if the host was lost before the first image, also when a restart puts the node back | Attempts before a checkpoint's oldest ancestor counted as included | An image's ancestors are complete: the first one lists the attempts that moves have continued |
+
+The first version of the sixth fix also took the paths of moves from before the checkpoint, so a directory that was renamed back to such a path refused the rollback. The independent check found that before it was merged.
 
 ## Options
 

@@ -103,12 +103,14 @@ class PlanReader {
            first.st_dev == second.st_dev && first.st_ino == second.st_ino;
   }
 
-  // Otherwise the directory would not be empty, and would stay.
+  // Otherwise a directory that was created between the checkpoint and the move would not be empty, and would stay.
   void add_entries_of_moves() {
     for (const auto& [path, generation] : replacement_generations_) {
       for (std::string parent = get_parent_path(path); parent != "/"; parent = get_parent_path(parent)) {
         const auto entry = plan_.entries.find(parent);
-        if (entry == plan_.entries.end() || entry->second.header.mode != 0) continue;
+        if (entry == plan_.entries.end() || entry->second.header.mode != 0 ||
+            entry->second.first_interval.generation >= generation)
+          continue;
         plan_.entries[path] = {.header = {.kind = RecordKind::kPath}, .is_from_move = true};
         break;
       }

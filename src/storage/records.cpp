@@ -144,11 +144,17 @@ bool CommitRecord::has_same_contents(const CommitRecord& other) const {
 
 void CommitRecord::inherit_ancestors(const CommitRecord& parent, const std::set<Generation>& continued_generations) {
   ancestors = parent.ancestors;
+  if (get_generation(parent.version) != get_generation(version)) ancestors.emplace(parent.version, parent.job_id);
+  add_continued_ancestors(continued_generations);
+}
+
+void CommitRecord::add_continued_ancestors(const std::set<Generation>& continued_generations) {
   for (const Generation generation : continued_generations)
     ancestors.emplace(compose_final_version(generation), job_id);
-  if (get_generation(parent.version) != get_generation(version)) ancestors.emplace(parent.version, parent.job_id);
   while (ancestors.size() > kMaxAncestorCount) ancestors.erase(ancestors.begin());
 }
+
+bool CommitRecord::has_all_ancestors() const { return is_image && ancestors.size() < kMaxAncestorCount; }
 
 std::optional<bool> CommitRecord::is_descendant_of(const CommitRecord& other) const {
   std::map<Version, std::uint64_t> lineage = ancestors;

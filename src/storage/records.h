@@ -99,6 +99,10 @@ struct CommitRecord {
   bool has_same_contents(const CommitRecord& other) const;
   // `continued_generations` are those of this job whose ranks have continued in a later one; see compose_final_version.
   void inherit_ancestors(const CommitRecord& parent, const std::set<Generation>& continued_generations = {});
+  void add_continued_ancestors(const std::set<Generation>& continued_generations);
+  // Whether all other earlier attempts were rolled back. A program with its own saves may have restarted from its
+  // files.
+  bool has_all_ancestors() const;
   // Whether this checkpoint is `other` or continues it. Returns nothing if `other` precedes the recorded ancestors.
   std::optional<bool> is_descendant_of(const CommitRecord& other) const;
   // The files that the shards of the ranks in [first_rank, end_rank) consist of, by rank and then by layer.

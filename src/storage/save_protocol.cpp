@@ -119,7 +119,11 @@ CommitRecord SaveProtocol::create_commit_record(const StoreReport& report) const
   record.mapping_rank_counts = context_.checkpoint
                                    ? context_.checkpoint->mapping_rank_counts
                                    : list_rank_counts(options_.logical_placement.value_or(options_.placement));
-  if (context_.checkpoint) record.inherit_ancestors(*context_.checkpoint, options_.continued_generations);
+  if (context_.checkpoint) {
+    record.inherit_ancestors(*context_.checkpoint, options_.continued_generations);
+  } else if (record.is_image) {
+    record.add_continued_ancestors(options_.continued_generations);
+  }
   for (const auto& [rank, digest] : report.files.digests) record.shards.push_back(digest);
   return record;
 }

@@ -71,6 +71,8 @@ AttemptJournal::AttemptJournal(EventLoop& loop, const JobDescription& job, JobJo
 void AttemptJournal::handle_position(const JournalPosition& position) {
   const bool is_confirmation = position_ && position.history.last_boundaries != position_->history.last_boundaries;
   position_ = position;
+  // Such a job has restarted without a rollback.
+  if (job_journal_.has_refused_images) position_->history.is_complete = false;
   if (get_state() == nullptr) return;
   std::atomic<std::uint32_t>& common_boundary = get_state()->common_boundary;
   common_boundary = std::max(common_boundary.load(), position.common_boundary);

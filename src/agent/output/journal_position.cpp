@@ -20,6 +20,7 @@ JournalPosition JournalPositionTracker::compute_position() {
     for (const auto& [version, job_id] : checkpoint->ancestors)
       boundaries[storage::get_generation(version)] = storage::get_save_number(version);
     boundaries[storage::get_generation(checkpoint->version)] = storage::get_save_number(checkpoint->version);
+    position.history.is_complete = checkpoint->has_all_ancestors();
     const std::set<storage::Version>& retained_versions = attempt.rollbacks.retained_versions;
     position.has_later_checkpoint = retained_versions.upper_bound(checkpoint->version) != retained_versions.end();
     position.oldest_boundary = get_boundary(select_oldest_version());

@@ -84,7 +84,7 @@ class SimulatedJob {
     fs::create_directories(location_.checkpoint_directory);
     std::ofstream(directory_ / "work/a") << std::string(400'000, 'i');
     std::ofstream(directory_ / "work/d/b") << "input";
-    checkpoints_.push_back({{}, read_tree(location_.working_directory)});
+    checkpoints_.push_back({History(), read_tree(location_.working_directory)});
   }
   ~SimulatedJob() { fs::remove_all(directory_); }
 
@@ -205,6 +205,16 @@ void run_job(std::uint64_t seed) {
     job.run_attempt();
     job.roll_back();
   }
+}
+
+TEST(History, CompleteOneExcludesAnAttemptThatEndedBeforeTheFirstCheckpoint) {
+  History history;
+  history.last_boundaries[2] = 1;
+  EXPECT_TRUE(history.includes({1, 0}));
+  history.is_complete = true;
+  EXPECT_FALSE(history.includes({1, 0}));
+  EXPECT_TRUE(history.includes({2, 0}));
+  EXPECT_FALSE(history.includes({2, 1}));
 }
 
 TEST(SeededCrashes, RollbackRestoresTheCheckpointAndLosesNothing) {
