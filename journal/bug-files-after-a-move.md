@@ -30,3 +30,6 @@ Names that no section has had are limited to 1,024 per rank, since a model that 
 A program with its own saves renames a saved file, its node leaves and returns, the file has changed meanwhile, and the job restarts before the next save. The rollback then refuses by name.
 The agent sees such a program's files only at a move, so it does not know that the checkpoint carries the old name. Voiding the records of every removed name would instead lose an input that the rank has removed.
 Expected to fail: `test_a_restart_undoes_the_rename_of_a_file_that_has_returned`.
+
+A job moves a node and ends before its first checkpoint. The next `--resume-or-start` is a new series: it rolls back the earlier one's journal, but does not read its lists of moved files, so those stay on the new host.
+The random check met this once. Expected to fail: `test_a_repeated_job_undoes_the_files_that_a_move_has_written`.

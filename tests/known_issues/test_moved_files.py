@@ -8,11 +8,12 @@ import pytest
 
 from rehearsal.events import Events
 from rehearsal.hosts import MODEL_PATH, Hosts, Shape
-from support.image_job import needs_images
+from support.image_job import needs_images, read_job_id
 from support.known_issues import require_setup
-from support.moving_job import MovingJob, move_there_and_back
+from support.moves import drain_hosts
+from support.moving_job import MovingJob, mount_private_directories, move_there_and_back
 from support.namespaces import find_namespace_error
-from support.paths import get_tool_path
+from support.paths import get_program_path, get_tool_path
 
 
 class DuplicateFileError(Exception):
@@ -47,3 +48,26 @@ def test_a_restart_undoes_the_rename_of_a_file_that_has_returned(runner, tmp_pat
         result = job.jobs[0].wait()
         assert result.exit_status == 0 or "old was renamed or removed after it" in result.stderr, result
     assert result.exit_status == 0 and (tmp_path / "host1" / "log").read_text() == "1\n2\n"
+
+
+@needs_images
+@pytest.mark.skipif(find_namespace_error() is not None, reason="namespaces are unavailable")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new job does not read the lists of moved files")
+def test_a_repeated_job_undoes_the_files_that_a_move_has_written(runner, tmp_path, rendezvous, key_file, agent_events):
+    job = MovingJob(runner, tmp_path, rendezvous, key_file)
+    mount_private_directories(job, 3, "work")
+    steps = ["1:echo 1 >> log", f"gate={tmp_path / 'gate'}", f"0:test -e {tmp_path / 'continue'}"]
+    command = ["-ppn", 1, "--resume-or-start", "env", "NO_CHECKPOINTS=1", get_program_path("scripted_saves"), *steps]
+    with require_setup():
+        job.start_hosts(2, 1, *command)
+        job.wait_for_output("waiting at the gate", 2)
+        agent_events.wait_for_members(3)
+        drain_hosts(runner, read_job_id(job.jobs[0].find_rank(0).parent_pid), "node-1")
+        (tmp_path / "gate").touch()
+        assert [job.jobs[host].wait().exit_status for host in range(3)] == [3, 75, 3]
+        (tmp_path / "continue").touch()
+        job.mounts[1] = job.mounts[2]
+        job.get_disk_path = lambda host: tmp_path / f"disk{2 * host}"
+        job.start_hosts(2, 0, *command)
+        job.wait_for_success([0, 1])
+    assert (tmp_path / "host2" / "log").read_text() == "1\n"
