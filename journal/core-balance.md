@@ -59,3 +59,9 @@ on an otherwise idle virtual machine, whose cores were not even either. Mean ste
 `MaskRepair` now notes each move that took over 30 µs, and at the next check widens the threads and children that are new and have exactly that core. Before, 23 of 23 such threads were still bound after 1.8 s, and now 0 of 15.
 
 **Not covered.** Models with a message every millisecond, such as NEMO: each exchange waits for the slowest core, and no rotation is faster than that.
+
+## Does it cost 2% where cores are even?
+
+On 32 ranks 65 pairs had standard errors of 6 to 16%, because the hypervisor withheld time from some runs. Three concurrent jobs of 8 ranks on 8 cores each lost none, and gave 299 pairs with loops of 0.1 s.
+`docs/performance.md` has the intervals: their upper ends are below 2%, except +2.7% for Juno's halo, whose estimate is +0.2%. `forecast_probe 10 40 0` gained 4.6%, so these cores were not quite even.
+All jobs had one node, where no hosts are compared. Beside a small halo the agent takes 1.4 ms per second instead of 1.1 (32 ranks), and two agents 3.7 instead of 2.8 (4 ranks).

@@ -84,3 +84,48 @@ Run 10 of `real-machine-runs.md` has the real machines after the changes: the in
 | 32, Juno's | 1,216 (1,064 to 1,246) | 1,105 (1,090 to 1,266) |
 
 24 random programs of messages and collectives passed on four layouts at f3a5c5ca.
+
+## Every row again, at ba62befe
+
+An idle 32-core machine; medians of three alternating runs, in ms. Rows with * are from a72d9d7a, while the hypervisor was busy. A ratio is Libra's time over the reference's, which is Open MPI unless named.
+
+| Row | Libra | Reference | Ratio | With delay: Libra | Reference | Ratio |
+|---|---|---|---|---|---|---|
+| `incast 256 2000 ordered 1` | 98 | 218 | 0.45 | 243 | 235 | 1.03 |
+| `incast 32768 1 ordered 3` | 11.1 | 7.6 | **1.45** | 23 | 32 | 0.70 |
+| `runs_ahead` | 17 | 42 | 0.42 | 55 | 89 | 0.62 |
+| `many_fields`, blocking | 5.0 | 4.4 | 1.13 | 21.7 | 19.5 | 1.11 |
+| `bcastlast:8`, µs | 0.67 | 13.3 | 0.05 | 1.2 | 5.6 | 0.22 |
+| `every_root` | 1.8 | 6.7 | 0.27 | 8.8 | 107 | 0.08 |
+| `overlap` | 2.9 | 1.1 MPICH | **2.6** | | | |
+| `testall`* | 456 | 502 Intel | 0.91 | | | |
+| `waitsome`* | 371 | 509 Intel | 0.73 | | | |
+| `testsome`* | 442 | over 5,000 | | | | |
+| `alltoall:136` | 26.3 | 25.8 | 1.02 | | | |
+| faces of 1 MiB + 8 B | 1.66 | 1.15 | **1.44** | 10.1* | 9.4* | 1.07 |
+| a busy process in the job's session, one node | 0.51 | 0.51 | 1.00 | | | |
+| over TCP | 0.98 | 0.72 | **1.37** | | | |
+| a busy process in another session, one node | 1.76 | 0.53 | **3.3** | | | |
+| over TCP | 1.35 | 0.74 | **1.8** | | | |
+| `steps_during_save` | 0.36 | 0.074 before the save | **4.9** | | | |
+| `mass_crash all`*, the agent's processor time | 210 | 440 for one crash | 0.48 | | | |
+| `reordered_sum` | 5.2 | 4.7 for integers | 1.11 | | | |
+
+**The busy process.** Six ranks on six cores take 0.26 ms per step without it. The peers ran bound and unbound, yielding and spinning. The earlier 16 ms were unbound, spinning ranks.
+Another session has its own scheduler group, which seems to take 6/7 of its core, so the rank must leave that core. Under unbound, yielding peers the kernel moves it. Libra's rank returns to its home core, and sleeps there.
+On four cores, 1.2 to 1.3 ms stayed 1.3 without the home core, and 1.3 without the sleep; suspending the home for 200 ms and yielding gave 1.0 to 1.4. Without both it is 0.60 on six cores, and 0.81 over TCP.
+So the fix is to give up both for seconds once contention persists. It was not made: a save looks like such contention, two ranks could then share a core for a long step, and that needs a test on real machines.
+
+**The computing sender.** I suspected the progress thread's sleep of 50 µs between polls, but polling on for 30 µs changed nothing (2.98 against 2.93 ms). The cost is per byte: 0.12, 0.47, 1.8 and 6.1 ms for 0.25, 1, 4 and 16 MiB,
+against 0.10, 0.31, 1.0 and 4.3 with one copy by the kernel. The thread spends about two thirds of its time in the first of two copies. The earlier ratio of 5.7 is void: that program never wrote its buffer, so the peer read the zero page.
+
+**The incast of 32 KiB.** I had blamed the notice and the pull of a first message. With 8 B Libra takes 2.0 ms against 3.3, and with 32 KiB 9.9 against 6.6, so the cost grows with the size: 7.9 against 3.3 ms for 8 MiB. From any source it is 8.7. It was not profiled.
+
+**Faces of 1 MiB.** Checksums are 10% of the profile and copies in user space 5%; the kernel's two copies, which the peer has too, are 10%. **Steps during a save** lose 0.33 s of the save's 0.41, since ranks fill all cores.
+
+**A regression: short steps over loopback TCP.** With one rank per node the small halo takes 315, 339 and 327 µs on 16, 24 and 32 nodes, against 180, 216 and 219 at b15c303 and 154, 177 and 198 under Open MPI.
+On 32 nodes the sum alone takes 147 µs instead of 98, which is 49 of the 70 µs that the halo lost in the same jobs. The cause was not isolated. Juno's faces gained: 3,007 against 3,586 µs. A first set of three runs, on a busier host, gave 524 and 3,282 µs.
+
+**Gathers, scatters and flow control, by a second model.** 381 random jobs gave right results on 1 to 66 nodes, even and uneven, on both networks and with delay. About 60% favoured gathers and scatters, mostly with blocks at the bundles' thresholds, and 69 ran through `libra save` and `libra drain`.
+Two more failed through the test's own load. One exceeded its 200 s, and ended correctly after 155 s in a rerun (120 s without moves). In one, 66 nodes on four cores starved the delay's forwarder; it passes when that has priority.
+84 calls with mismatched counts all ended with an error, and found [a false report](bug-abort-during-start.md).
