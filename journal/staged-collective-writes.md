@@ -97,6 +97,7 @@ The faults come on 3 virtual nodes with an image every 3 s. A wrapper of `pwrite
 | the node is killed, with a spare | 31 | equal, from image 3 |
 | the same without a spare | 931 | equal, from image 20 |
 | the node is drained | 436 | equal; the ranks stood still for 0.53 s |
+| the same three after the fix of `MPI_File_set_size` | 108, 750, 650 | equal |
 
 The first drain was refused, because the wrapper was preloaded behind the file journal and so waited within its `FreezeHold`. Linked into the server, it comes first.
 
