@@ -2,7 +2,7 @@
 
 **Rule.** A fault test's limits, timing, workload and seed must not change to make it pass. A wrong test may be replaced only by one as strict.
 
-**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from a72d9d7 to b117fb4, and the three changes that
+**Method.** A model that wrote none of these changes read the modified and deleted lines under `tests/`, `.ci/` and `tools/` from a72d9d7 to ed8d245, and the three changes that
 `changed-tests-after-bcbfa53.md` left unchecked. It ran none of the old tests, so the verdicts are model-labelled and rest on reading. Pure additions are omitted. Its own change is listed apart.
 
 ## The three unchecked changes
@@ -18,6 +18,7 @@
 | Test | Change | Verdict |
 |---|---|---|
 | The fault `corruption` of `direct_links.cpp`, only over libfabric's `tcp` | It changes Libra's packet instead of the provider's header | **Another fault.** The old one crashes libfabric 1.17, so P3 does not hold for it. It remains as an expected failure with a known issue. The new one does test Libra's checksum, which the old one never reached |
+| `test_a_flush_in_another_thread_is_not_saved_twice` | It is skipped if the kernel has blocked the writer | **A new exemption.** That is the condition of a known issue with its own test. Otherwise the timing and the assertion are the same |
 
 ## Restored
 
@@ -39,6 +40,9 @@
 | `test_short_messages_stay_with_the_agents_on_a_slow_network` | Both cases pass `--fabric none`; a third expects links over `tcp` | The same on a machine without a fabric |
 | `block_opening`; the helpers of `test_move_faults.py`; the tests of a descriptor limit and of the provider's resets | Another signal; moved to `support/`; one more case each | No assertion changed |
 | `tools/demo.sh` | More steps, and a longer run if the job ended before a node could be killed | As strict: a run with the kill is never repeated |
+| `test_10_minutes_without_an_mpi_call_are_no_failure` | Stderr is exactly the note of P11, instead of empty | As strict; the old test contradicted P11 |
+| `test_faults_during_saves_and_restores_cost_only_time` | It waits for a resume after the second restart of a pair, instead of counting resumes | As strict: the same faults, and two further images |
+| `test_fault_during_a_move[kill_rank-*]` | The new assertion names the rank instead of its node | Stricter than at a72d9d7. This verdict rests on its author's description |
 | `ImageSchedule`, `StatusText` | New parameters; "1 rank on 1 node" | The same values |
 
 ## The audit's history, not checked independently

@@ -3,7 +3,19 @@
 A model that wrote none of Libra's code made this check, so its verdicts are model-labelled. It took the promises from the brief, the design and the manual, and wrote its own recorder, fault injector and checker.
 They share no code with `tests/audit`, and are not in the repository. It read the source once, to name the cause of the first violation.
 
-RESULT
+**Result.** It found nine violations, all around moves or hosts that return. Seven are fixed, one is documented, and **one is open, so the check does not pass on hosts without a shared file system.** A tenth, which these runs missed, is a known issue.
+Six of the ten need output on the hosts' own disks, where each round of fixes was followed by another case, so more are likely there. It found none in messages, collectives, windows, errors or fencing.
+
+| Commit | Jobs | Jobs with a violation |
+|---|---|---|
+| a72d9d7 to 07b95e6, between the fixes | 58 random, and reproducers | see [Violations](#violations) |
+| 81f6f98 | 24 random, 15 of them with shared output | none, apart from an error of the injector |
+| 81f6f98 | 2 aimed at violation 9 | both |
+| 551832f, after the last fix | 10 random ones of half the length | one, with violation 8 |
+| 551832f | 2 aimed at violation 9 | none |
+
+The 24 jobs had 185 faults, 71 drained hosts, 161 confirmed saves and stops, and 1,822 restores of a rank. They kept 548,030 messages, 4,463 steps, 89,023 changes of files, 8,517 changes by MPI-IO and 49,138 printed lines.
+The slowest error came 11.3 s after its failure, and the slowest name of P11 after 49.3 s.
 
 ## Promises and checks
 
@@ -39,7 +51,7 @@ and cannot hide a stale message or a change that was not undone. That is the mai
 | harmless faults | the same pauses and cuts for up to 7 s; resets; a host at a quarter of its speed; a link at 40 Mbit/s with 2% loss |
 | moments | at random, and within a save, a drain of one or two hosts by command or SIGTERM, a stop, or a recovery. Lost hosts return, and a resume shuffles the indices |
 
-Up to 12 jobs shared four cores. The machine's load average was 300 to 1,300 before the final run.
+Up to 12 jobs shared four cores, at a load average of 300 to 1,300 on the machine, so a job kept only 20 to 1,700 steps.
 
 ## Planted violations
 
@@ -48,9 +60,35 @@ It also failed two real jobs: one with `--rollback-exclude` for a rank's files (
 
 ## Violations
 
-VIOLATIONS
+| | Promise | What happened | State |
+|---|---|---|---|
+| 1 | P6, P9 | A file was renamed before a move and written after it. The next failure ended the job, with the false report that something else had changed the file | Fixed in a5efb31 |
+| 2 | P10 | Own disks: a node returned to a host, and saw files that it had deleted or renamed elsewhere | Fixed in d69325e |
+| 3 | the manual | `libra save` never returned on a host that a spare had replaced | Fixed in 026d533 |
+| 4 | P6, P9 | Own disks: a failure after a move back to a rebooted host ended the job, with a false refusal | Fixed in 424fc21 |
+| 5 | the manual | `libra stop` failed if an automatic move began at the same time | Fixed in 026d533 |
+| 6 | the manual | A host that was cut off during its drain returned as a spare | Documented in 96da8f1 |
+| 7 | P9, P10 | Own disks: what a lost host had written after the checkpoint was visible once its node had moved back | Fixed in 71244e8 |
+| 8 | P9 | Own disks: after a move and a move back, a restart from the beginning left the job's directories | **Open.** 29a0bbb fixed the first case. At 551832f one rank's `mkdir` still gave `EEXIST`, after a drain to the survivors, a move back and the loss of another host. It has no test |
+| 9 | P9, P10 | Own disks: as 7, but for a host that was lost before the first image and got its node back at a restart | Fixed in 0828676 |
+| 10 | P9 | Own disks: a job ends after a move and before its first checkpoint, and `--resume-or-start` leaves the moved files. The author of the fixes found it with this checker | **Open,** a known issue |
 
-Two reports were the checker's own errors. P5 allows a `suspected deadlock` warning while a wildcard receive's sender is outside MPI, and three jobs with a held rank printed one. A user may still take it for a false report.
+
+Two kinds of report were the check's own errors, and it was corrected:
+
+- P5 allows a `suspected deadlock` warning while a wildcard receive's sender is outside MPI. Three of the four jobs with a held rank printed one at 81f6f98. A user may still take it for a false report.
+- The injector erased both disks of an image that two surviving hosts had saved. P6 promises one disk there, although the job had four hosts again.
+
+## The audit
+
+Each of the 106 scenarios ran as one job (`--scenario-count 1`; the default has five per job), with the history on a disk.
+
+| Commit | Passed at once | Others |
+|---|---|---|
+| 81f6f98 | 103 | Seeds 20, 26 and 27 passed in a second run. In the first, 13 jobs got about three cores, and no save was confirmed in 90 s. Seed 20's error was late because the next save began 20 s after its disk had stalled |
+| a72d9d7 and 8849001 | 97; 19 of them with five scenarios | Nine passed in a later run. Before, they had shared their cores with this check. Eight had run into the timeout of 90 s, with steps of up to 35 s, and in one a `libra save` had failed because a node did not stop in time |
+
+So no failure was traced to Libra, but the audit has not passed in one undisturbed run. Jobs that were interrupted to redistribute the cores are not counted.
 
 ## Not covered
 
