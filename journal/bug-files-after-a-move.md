@@ -33,3 +33,8 @@ Expected to fail: `test_a_restart_undoes_the_rename_of_a_file_that_has_returned`
 
 A job moves a node and ends before its first checkpoint. The next `--resume-or-start` is a new series: it rolls back the earlier one's journal, but does not read its lists of moved files, so those stay on the new host.
 The random check met this once. Expected to fail: `test_a_repeated_job_undoes_the_files_that_a_move_has_written`.
+
+## Checks
+
+After the last of these fixes the outside history audit ran its quick set without the random mixes: 138 scenarios passed, and none reported a violation. Two missed their trigger, a full disk, as [before](early-recovery.md).
+One ended with an error of the audit, which found no started rank on the node that it chose; it was not repeated. That audit uses the program's own saves and no moves, so it covers the storage, and not these fixes.
