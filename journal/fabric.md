@@ -68,6 +68,22 @@ does not close a socket that it has accepted if the handshake is incomplete. 34 
 are closed after a few random polls did: 172 leaks in 1,927 rounds, all of them accepted sockets. With `AcceptedSocketCloser` there are none in 1,577. The trial cannot see
 such a leak, since it has no peer.
 
+### The run on 81f6f98f
+
+Eight at a time on four cores, with `LIBRA_FABRIC=tcp LIBRA_NETWORK=direct`, and without the cases that set `--network agent`. The run was stopped after 17 minutes, so **no complete run has passed**:
+of about 1,160 fault tests, 706 passed, 3 failed, and the others did not run. Four errors came from a library that the copy of the build lacked; those tests passed with it.
+
+| Failure | Cause |
+|---|---|
+| `test_slow_core_dump_is_reported_as_a_crash_and_completes[before_init]` | `MPI_Init` waits for the provider without checking for a failure, and the grace period of 1 s ends first. The restart was correct. It is a known issue |
+| `test_audit_passes[direct-scenarios1]` | not found: a rank got SIGTERM during its start, before any injected fault, and the job restarted. The sender is unknown |
+| `test_host_file_beyond_the_memory_limit_is_carried_and_stored_once[own]` | one node, so no fabric. Three ranks had moved to base layer 2, and the test expects layer 1 |
+
+The 24 layouts with several nodes of the programs in `tests/mpi` passed: messages, collectives, communicators, windows, files, threads and Fortran. Five of them send too little to use the fabric.
+
+The guest with software RoCE passed its five tests in 189 s on those cores alone. Beside the fault tests, two of the five timed out before any rank had used the fabric. A job in the same conditions showed why:
+the provider's trial exceeds its 30 s, and the job falls back to TCP with its warning.
+
 ### The descriptors of a save
 
 The wrong guess was that the link broker's sockets had broken a correct budget. At the limit that `mpiexec` names, a save of 24 ranks per node failed with `--fabric none` too. The test
