@@ -79,7 +79,7 @@ of about 1,160 fault tests, 706 passed, 3 failed, and the others did not run. Fo
 | `test_audit_passes[direct-scenarios1]` | not found: a rank got SIGTERM during its start, before any injected fault, and the job restarted. The sender is unknown |
 | `test_host_file_beyond_the_memory_limit_is_carried_and_stored_once[own]` | one node, so no fabric. Three ranks had moved to base layer 2, and the test expects layer 1 |
 
-The 24 layouts with several nodes of the programs in `tests/mpi` passed: messages, collectives, communicators, windows, files, threads and Fortran. Five of them send too little to use the fabric.
+The 24 layouts with several nodes of the programs in `tests/mpi` passed: messages, collectives, communicators, windows, files, threads and Fortran. In 3 of them, the fabric carried nothing.
 
 The guest with software RoCE passed its five tests in 189 s on those cores alone. Beside the fault tests, two of the five timed out before any rank had used the fabric. A job in the same conditions showed why:
 the provider's trial exceeds its 30 s, and the job falls back to TCP with its warning.
