@@ -1,5 +1,7 @@
 #include "network/mesh.h"
 
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <list>
 
@@ -21,6 +23,11 @@ struct Receiver {
   std::uint64_t frame_count = 0;
   std::unique_ptr<Watch> watch;
 };
+
+bool has_unread_input(const FileDescriptor& socket) {
+  std::byte first_byte{};
+  return ::recv(socket.get(), &first_byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
+}
 
 }  // namespace
 
@@ -93,8 +100,10 @@ class Mesh::Implementation {
       if (sender.is_expired(now)) sender.close_connection();
     }
     std::erase_if(senders_, [&](const auto& entry) { return entry.second.is_expired(now); });
-    receivers_.remove_if(
-        [&](const Receiver& receiver) { return now - receiver.last_input_time > receiver_idle_timeout_; });
+    // After a pause that began between epoll_wait and the timers, the job's outcome may still be unread.
+    receivers_.remove_if([&](const Receiver& receiver) {
+      return now - receiver.last_input_time > receiver_idle_timeout_ && !has_unread_input(receiver.connection.socket);
+    });
     sweep_timer_.start_at(now + kSweepInterval);
   }
 
