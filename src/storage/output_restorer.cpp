@@ -104,7 +104,7 @@ bool write_entry(const std::string& path, const FileEntry& entry, const SectionR
     const std::string kept_path = find_unused_path(path + ".replaced");
     disk.rename_file(path, kept_path);
     changes.displaced_paths.try_emplace(path);
-    changes.kept_paths.insert(kept_path);
+    changes.add_kept_tree(kept_path);
     messages.push_back(
         format_text("warning: {} differs from the file in the checkpoint, and is now {}", path, kept_path));
   }
@@ -193,6 +193,15 @@ bool OutputRestorer::is_displaced(const std::string& path) const {
   return false;
 }
 
+// A rollback removes a directory of the job only if it knows all entries.
+void MoveChanges::add_kept_tree(const std::string& path) {
+  kept_paths.insert(path);
+  std::error_code error;
+  if (!std::filesystem::is_directory(std::filesystem::symlink_status(path, error))) return;
+  for (std::filesystem::recursive_directory_iterator entry(path, error), end; entry != end; entry.increment(error))
+    kept_paths.insert(entry->path().string());
+}
+
 // The ranks that were on this host before may use the entry too.
 bool OutputRestorer::is_stale_entry(const std::string& path, const RemovedPath& removed_path,
                                     const HostIdentity& writer) const {
@@ -224,7 +233,7 @@ void OutputRestorer::set_aside_stale_entries(MoveChanges& changes, std::vector<s
         continue;
       }
       changes.displaced_paths[path] = removed_path.was_saved ? "" : kept_path;
-      changes.kept_paths.insert(kept_path);
+      changes.add_kept_tree(kept_path);
       PosixDisk().sync_directory(std::filesystem::path(path).parent_path());
       messages.push_back(format_text("warning: rank {} has removed {} on {}, so the entry on this host is now {}", rank,
                                      path, section.record.host.name, kept_path));

@@ -15,7 +15,9 @@ struct MoveChanges {
   // The paths whose entries were renamed or are gone, each with the new path if a restart must rename it back, or an
   // empty one.
   std::map<std::string, std::string> displaced_paths;
-  std::set<std::string> kept_paths;  // the new paths of all those entries
+  std::set<std::string> kept_paths;  // the new paths of all those entries, and of the entries below them
+
+  void add_kept_tree(const std::string& path);
 };
 
 class OutputRestorer {

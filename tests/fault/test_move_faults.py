@@ -430,3 +430,11 @@ def test_restart_removes_a_directory_whose_files_have_left_their_host_and_return
     job.wait_for_success([0, 1])
     expected_files = {"equal": "1\n", "changed": "1\n2\n", "added": "2\n", "sub/changed": "1\n2\n"}
     assert read_tree(job.directory / "host1" / "out") == expected_files
+
+
+@pytest.mark.usefixtures("_needs_mounts")
+def test_restart_removes_a_directory_whose_subdirectory_was_renamed_on_another_host(job):
+    creation = "1:mkdir out out/old out/old/sub && echo 1 > out/old/sub/log"
+    move_there_and_back(job, ["save", creation], "mv out/old out/new && touch new", ["crash"])
+    job.wait_for_success([0, 1])
+    assert read_tree(job.directory / "host1" / "out") == {"new/sub/log": "1\n"}
