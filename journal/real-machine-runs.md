@@ -226,3 +226,8 @@ A drain paused the job for 39.6 s, of which the transfer of 3.6 GB took 31 s; pl
 
 **Questions.** On the final code, do the three runs of the proof end with an undisturbed run's results: 32,768 ranks through the target's events, with a drain that ends in time; Juno's size through a loss with and without a spare,
 beside MPICH; and 128 large ranks per node? Run 12 found a failure that 32 machines had not shown, and the restart without a spare has never succeeded at Juno's size.
+
+## 15. 272 machines of one core
+
+**Question.** The drain of run 14 missed its notice, and its cause was fixed afterwards. Does the run of 32,768 ranks pass on the final code, with the drain in time and a slowed host that the job waits for?
+The cause was the starvation of a thread among 128 ranks on the slowest of 256 machines, which the test on one machine only imitates.
