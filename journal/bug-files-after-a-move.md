@@ -31,6 +31,9 @@ A program with its own saves renames a saved file, its node leaves and returns, 
 The agent sees such a program's files only at a move, so it does not know that the checkpoint carries the old name. Voiding the records of every removed name would instead lose an input that the rank has removed.
 Expected to fail: `test_a_restart_undoes_the_rename_of_a_file_that_has_returned`.
 
+The random check then met `EEXIST` once more. A rank had renamed a subdirectory on another host, so the move back set the old one aside as a whole. The rollback knew that new name, but not the entries below it,
+and kept the job's directory as not empty. The move now records the whole tree; `test_restart_removes_a_directory_whose_subdirectory_was_renamed_on_another_host` failed before, and passed 20 times in a row afterwards.
+
 A job moves a node and ends before its first checkpoint. The next `--resume-or-start` is a new series: it rolls back the earlier one's journal, but does not read its lists of moved files, so those stay on the new host.
 The random check met this once. Expected to fail: `test_a_repeated_job_undoes_the_files_that_a_move_has_written`.
 

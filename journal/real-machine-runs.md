@@ -222,12 +222,60 @@ A drain paused the job for 39.6 s, of which the transfer of 3.6 GB took 31 s; pl
 
 **Question.** The machines of run 9 were fairly even, and moves gained nothing there. What do Libra and MPICH take when the recorded trace slows them, and what do the spares add? It needs 288 cores on separate hosts.
 
+`forecast_probe 148 60 0` (acf581a3), in this order, with one checksum. On every core a real-time thread took the share by which that rank of the trace had been slower than the trace's median, in periods of 8 ms, with 1.79 s per line.
+The spares replayed four of the machines from the middle of the trace. The phases leave out the steps with a pause. Seconds:
+
+| | MPICH | Libra | MPICH | Libra | MPICH | Libra | Libra, no spare |
+|---|---|---|---|---|---|---|---|
+| **Mean step**, with moves and one image | 1.778 | **1.582** | 1.655 | **1.248** | 1.608 | **1.402** | 1.757 |
+| Without the steps that hold a pause | | 1.396 | | 1.204 | | 1.305 | |
+| Limit | 0.676 | 0.711 | 0.660 | 0.712 | 0.653 | 0.718 | 0.745 |
+| Step / limit | 2.63 | 2.23 | 2.51 | 1.75 | 2.46 | 1.95 | 2.36 |
+| Computation finished on half of the machines | 0.83 | 0.73 | 0.81 | 0.73 | 0.80 | 0.74 | 0.76 |
+| on 90% | 1.24 | 0.94 | 1.16 | 0.90 | 1.11 | 0.91 | 1.02 |
+| on all | 1.77 | 1.38 | 1.65 | 1.19 | 1.60 | 1.29 | 1.74 |
+| A host's slowest rank / its harmonic mean | 1.29 | 1.07 | 1.28 | 1.05 | 1.28 | 1.06 | 1.06 |
+| Moves; their pauses in all | | 4; 24.7 | | 2; 6.7 | | 4; 13.8 | |
+
+**Libra is 1.19 times as fast as MPICH (1.12, 1.33 and 1.15), against a target of 1.5, and one run of three exceeds twice its limit.**
+
+- **Here the moves are the gain,** unlike in run 9: 1.25 times over the one run without spares. Balancing moves the 90% mark from 1.17 to 1.02 s, but the last machine is slow on all of its cores.
+- **What stands in the way.** 1.5 times MPICH is 1.12 s. The pauses cost 0.04 to 0.19 s per step, and even without them the step is 1.2 to 1.4 s: the tail behind the 90% mark stays at 0.3 to 0.4 s, since the policy needs several seconds to see a slow host
+  and the replay had assumed that it knows the spares' speeds. Libra's ranks also needed 4% more processor time than MPICH's, probably for the caches that an exchange of cores loses.
+
 ## 14. 487 machines of one core, and 13 of eight
 
 **Questions.** On the final code, do the three runs of the proof end with an undisturbed run's results: 32,768 ranks through the target's events, with a drain that ends in time; Juno's size through a loss with and without a spare,
 beside MPICH; and 128 large ranks per node? Run 12 found a failure that 32 machines had not shown, and the restart without a spare has never succeeded at Juno's size.
 
+**32,768 ranks** (81f6f98f) ended with the checksum and all 2,304 files of a run without faults on 215 other machines, after 260 steps. Three losses went as in run 12. Three things failed:
+
+| Failure | Cause |
+|---|---|
+| A move of 13 nodes prepared for over 220 s, with images paused and steps twice as slow | On the slowest host all 128 ranks were always runnable. Its sender got 5.5 s of processor time in 205 s, and had 1.5 GB of checkpoint files to send |
+| The drain missed its 30 s again, and the job restarted without all eight hosts | The same starvation: the preparation took 21 s. 8b3c3a8 bounds both preparations |
+| An image was stored for 155 s and then discarded | One host had thawed before the decision reached it. Its failure is reported only with the save's result |
+
+256 busy loops slowed a host no more than 128 had: the kernel shares the core by session. That host was again not the one that the job waited for.
+
+**128 ranks of 33 MB on ten machines** (81f6f98f) ended with the checksum and the 30 files of an undisturbed run, in 594 s instead of 327 s. The disks had 24 GB free, and a checkpoint took about 1.6 times the state, so 4.2 GB per node was the most for three.
+The figures are in the manual. The drain sent 4.8 GB, with the history files, and then waited 9 s for the rebuild of the checkpoint files that it had left out. No image was confirmed during the two repairs of 134 and 76 s.
+
+**Juno's size** (530c949d) is in [the table](where-the-time-goes-with-images.md). It ended with the checksum that b15c303 computed on the same machines without faults.
+MPICH did not start: after two minutes our key-value server, on one core, had delivered a ninth of the addresses. So the comparison with a peer stays at 32 machines.
+
 ## 15. 272 machines of one core
 
 **Question.** The drain of run 14 missed its notice, and its cause was fixed afterwards. Does the run of 32,768 ranks pass on the final code, with the drain in time and a slowed host that the job waits for?
 The cause was the starvation of a thread among 128 ranks on the slowest of 256 machines, which the test on one machine only imitates.
+
+**The run ended with the checksum and all 2,304 files of run 14's reference** (e6c82c7f), in 1,640 s for 260 steps; run 12's undisturbed pace would give 575 s. The figures are in the manual. Every failure that was reported had been injected.
+One spare was destroyed too, since the policy had just moved the node off a planned victim. The faults were started by hand at the planned moments, and nothing else was done to the job.
+
+- **The drain met its notice by 2 s:** 8 s until the freeze, 19 s of transfer, and 1 s for the vote. The ranks ran 26 s later, and the hosts had been stopped meanwhile. No step was repeated.
+- **The slowed host was named after 58 s, but not left in 200 s.** Three busy sessions left it a quarter of its core. Four other hosts were about as slow, four spares remained, and the last pause had been 45 s, so the policy probably saw too little gain.
+- **The policy's moves cost 148 s, and one of them did harm.** Its spares were the hosts that the first move had left. They measured fast enough while idle, but the step rose from 2.5 to 3.7 s, and the job's notes then named three of them.
+  A later move off these brought it back to 2.3 s. A spare's speed under the load of 128 ranks is not what a kernel of 3 s measures; that is a guess from the notes, and was not measured.
+- **An image failed as in run 14,** after about a minute of storing. With the move that followed, the job had no newer image than its first for ten minutes, and repeated the same 60 steps twice.
+- **`libra stop` took 166 s,** 135 of them behind an image in progress, while the steps went on. A stop should abandon that image as a drain does.
+- The restart after the move printed one line for each of 28 copies of moved files, which is a known issue.

@@ -33,9 +33,33 @@ What the run at 1fd83ebc showed, and 64 machines had not:
 | a restart on the survivors | 26.5 | the whole checkpoint was encoded again before the ranks started |
 | a move off the host at 3% speed | 25.8 of pause, after two steps of 10 and 26 | its own link, and the copy and restore of all nodes that stayed |
 
-## What stands in the way at 9ae02603
+## The final code beside b15c303, on the same machines
 
-- **A save's delay, against 5 s.** The freeze alone takes 4 to 5 s: 840 MB are copied on one core, and all wait for the slowest of 496 machines. The transfer then ran at full speed after about 13 s, and the cause of that is not known.
-  Two hosts became slow at the same time and stayed so after the save, so its 10 s are an upper bound. A copy on write would remove the freeze's part.
-- **A recovery, against 20 s.** The ranks were restored 18.5 s after the silence, and the slowest machine needed 2.7 s more.
-- **The six hours.** At the default interval three losses discard more than 600 s; see [the interval](image-interval.md).
+`forecast_probe 100 16 0` on 480 one-core machines, one after the other, with one checksum. b15c303 ran without checkpoints, and all its steps count. The final code (530c949d) had default settings and one spare.
+Its steps are 60 to 100, after the second loss, so one host ran two nodes; steps 7 to 12, before any loss, took 2.8 s. Its shares of the cores are from those six.
+
+| | b15c303 | 530c949d |
+|---|---|---|
+| **Mean step** | 3.06 s | 2.90 s |
+| Typical step; the slowest | 2.90; 6.28 s | 2.89; 3.60 s |
+| **Limit** | 1.21 s | 1.27 s |
+| Step / limit | 2.5 | 2.3 |
+| Exchange finished on half; 90%; all machines | 0.05; 0.11; 0.28 s | 0.05; 0.11; 0.30 s |
+| Computation finished | 1.26; 1.75; 3.03 s | 1.32; 1.82; 2.87 s |
+| Reduction finished | 3.06; 3.08; 3.20 s | 2.91; 2.93; 3.06 s |
+| **Long tail of the computation** | 1.28 s | 1.05 s |
+| Up to the 90% mark: computing; exchanging; on disk; waiting | 72; 1; 0; 27% | 73; 1; 0; 26% |
+| Cores: ranks; agent; kernel, network and sampler; stolen; idle | | 42; 1; 4; 3; 50% |
+| Delay of the steps by one save | 20 to 26 s in the first table | 4.4 s in the step with the freeze, and about 4 s in the next 21 steps |
+| Until it is confirmed | 34 to 42 s there | 71 s; 86 s beside a repair |
+| From a machine's silence until the ranks run, with a spare | 33 s there | 22 s |
+| The same without a spare | 168 s there | 21 s |
+
+**Why the last were last: slower machines.** Under b15c303 37 different machines were last, and under the final code 17, which needed 2.0 s of processor time against a mean of 1.2 s. One spare cannot remove such a tail; its one move paused the job for 13 s.
+
+## What stands in the way
+
+- **A save's delay, against 5 s.** The freeze alone takes 4 to 5 s: 840 MB are copied on one core, and all wait for the slowest of 480 machines. A copy on write would remove that part.
+  The other 4 s are the 21 steps' excess over 2.86 s, and within the machines' drift. At 9ae02603 the transfer ran unpaced after 13 s, probably because a move had asked for that.
+- **A recovery, against 20 s.** The verdict takes 10 s. The spare had its shards 17 s after the silence, and the ranks were restored 18.7 s after it; the slowest machine needed 3.3 s more.
+- **The six hours.** See [the interval](image-interval.md), and the projection in the manual.
