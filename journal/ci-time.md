@@ -76,6 +76,11 @@ All are in a fresh clone on 32 cores.
 | 14 | 9ae0260 | quiet; objects mostly cached | 18:49 | Passed |
 | 15 | 9ae0260 and f3a5c5c | two runs in one clone, by mistake | interrupted | Void: one relinked the programs while the other tested them |
 | 16 | fd4c931 | quiet; warm caches | 14:47 | Under ASan, `test_a_crash_under_a_lingering_wrapper_is_reported_without_the_failure_timeout` got the rank's true signal instead of "ended without MPI_Finalize". All else passed |
+| 17 | a72d9d7 | a fresh machine | 14:12 | Passed |
+| 18 | 81f6f98 | quiet; objects cached | 15:02 | Two tests were wrong: one required a wording for a killed rank, and one counted lines that a second kill can suppress |
+| 19 | 2019c28 | quiet; objects partly cached | 17:38 | Passed |
+| 20 | 2019c28 | quiet; objects cached | 13:55 | Passed |
+| 21 | 2019c28 | quiet; objects cached | 14:03 | Passed |
 
 The release pytest suite and CTest also ran four times on 6 loaded cores, at 387c6aa, 5efb66b, 378de6d and 8e38518, in 7.6 to 9.0 minutes. Only the last had a failure, the rerun test above.
 
